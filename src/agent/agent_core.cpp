@@ -174,10 +174,12 @@ bool AgentCore::begin_event(MonotonicTime current_time) {
 
 void AgentCore::finish_event(MonotonicTime current_time) {
   apply_border_changes(current_time);
+  if (!hosts_with_traffic_.empty()) {
+    hosts_[hosts_with_traffic_.front()]->handle_traffic(current_time);
+  }
   for (const HostIndex host_index : hosts_with_traffic_) {
     host_slots_[host_index].has_traffic = false;
     HostAgent& host = *hosts_[host_index];
-    host.handle_traffic(current_time);
     if (host.get_translator().has_control_update()) [[unlikely]] {
       run_host(host_index, current_time);
     } else {
@@ -211,7 +213,6 @@ void AgentCore::apply_border_changes(MonotonicTime current_time) {
       std::exchange(are_borders_reachable_, borders_.count_forwarding_borders() > 0);
   const MonotonicTime last_reply_time = borders_.get_last_reply_time().value_or(current_time);
   for (HostIndex index = 0; index < hosts_.size(); ++index) {
-    hosts_[index]->update_border_selection();
     nat::Translator& translator = hosts_[index]->get_translator();
     if (was_reachable && !are_borders_reachable_) {
       // The outage began before it was detected. The limit applies to a host that held no lease,

@@ -47,6 +47,9 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
     return;
   }
   membership_revision_ = revision;
+  if (rendezvous_key_ == 0) {
+    rendezvous_key_ = config.host().uid();
+  }
   std::vector<Border> borders;
   for (const proto::Border& declared : config.borders()) {
     const BorderId id(declared.uid());
@@ -61,10 +64,10 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
   const auto get_identity = [](const Border& border) {
     return std::pair(border.id, border.endpoint);
   };
+  borders_.swap(borders);
   if (!std::ranges::equal(borders, borders_, {}, get_identity, get_identity)) {
-    ++generation_;
+    advance_generation();
   }
-  borders_ = std::move(borders);
   for (Border& border : borders_) {
     update_health(border);
   }
@@ -84,29 +87,28 @@ std::set<Ipv4Address> BorderMonitor::list_addresses() const {
   return addresses;
 }
 
-BorderSelection BorderMonitor::select_borders(HostId host_id) const {
+void BorderMonitor::advance_generation() {
+  ++generation_;
   if (borders_.empty()) {
-    return {};
+    selection_ = {};
+    return;
   }
   const Health best_health = std::ranges::min_element(borders_, {}, &Border::health)->health;
-  BorderSelection selection{.is_empty = false,
-                            .preferred_indexes = rank_borders(host_id, Health::NotForwarding)};
-  selection.indexes = best_health < Health::Silent ? rank_borders(host_id, best_health)
-                                                   : selection.preferred_indexes;
+  selection_ = {.is_empty = false, .preferred_indexes = rank_borders(Health::NotForwarding)};
+  selection_.indexes =
+      best_health < Health::Silent ? rank_borders(best_health) : selection_.preferred_indexes;
   for (std::size_t slot = 0; slot < kSelectedBorderCount; ++slot) {
-    selection.endpoints[slot] = borders_[selection.indexes[slot]].endpoint;
+    selection_.endpoints[slot] = borders_[selection_.indexes[slot]].endpoint;
   }
-  return selection;
 }
 
-void BorderMonitor::probe_selected(const BorderSelection& selection, const tunnel::Probe& sender,
-                                   MonotonicTime current_time) {
-  if (selection.is_empty) {
+void BorderMonitor::probe_selected(const tunnel::Probe& sender, MonotonicTime current_time) {
+  if (selection_.is_empty) {
     return;
   }
   current_time_ = last_traffic_time_ = current_time;
   const Duration interval = scale_interval(kTrafficProbeInterval);
-  for (const std::uint16_t index : selection.indexes) {
+  for (const std::uint16_t index : selection_.indexes) {
     if (current_time < borders_[index].last_probe_time + interval) [[likely]] {
       continue;
     }
@@ -119,17 +121,16 @@ void BorderMonitor::probe_selected(const BorderSelection& selection, const tunne
   }
 }
 
-void BorderMonitor::send_keepalives(const BorderSelection& selection, const tunnel::Probe& sender,
-                                    MonotonicTime current_time) {
-  if (selection.is_empty) {
+void BorderMonitor::send_keepalives(const tunnel::Probe& sender, MonotonicTime current_time) {
+  if (selection_.is_empty) {
     return;
   }
   current_time_ = current_time;
   sender_ = sender;
-  for (const std::uint16_t index : selection.indexes) {
+  for (const std::uint16_t index : selection_.indexes) {
     probe_if_due(borders_[index], 0s, current_time);
   }
-  for (const std::uint16_t index : selection.preferred_indexes) {
+  for (const std::uint16_t index : selection_.preferred_indexes) {
     probe_if_due(borders_[index], kTrafficProbeInterval, current_time);
   }
   const bool is_active =
@@ -244,11 +245,11 @@ BorderMonitor::Border* BorderMonitor::find_border(Ipv4Address address) {
 }
 
 std::array<std::uint16_t, kSelectedBorderCount> BorderMonitor::rank_borders(
-    HostId host_id, Health worst_health) const {
+    Health worst_health) const {
   std::vector<std::pair<std::uint64_t, std::uint16_t>> candidates;
   for (std::size_t index = 0; index < borders_.size(); ++index) {
     if (borders_[index].health <= worst_health) {
-      candidates.emplace_back(combine_hashes(host_id.get_value(), borders_[index].id.get_value()),
+      candidates.emplace_back(combine_hashes(rendezvous_key_, borders_[index].id.get_value()),
                               index);
     }
   }
@@ -299,7 +300,7 @@ void BorderMonitor::send_path_checks(MonotonicTime current_time) {
         current_time + (border.timed_path_check_count > 0 ? kProbeTimeout : kPathCheckInterval);
     // Relaying would add to the load of congested borders.
     if (!is_congested() && count_forwarding_borders() > 0) {
-      tunnel::append_control(tunnel_, select_borders(sender_.host_id).endpoints.front(),
+      tunnel::append_control(tunnel_, selection_.endpoints.front(),
                              tunnel::PathCheck{sender_.host_id, border.endpoint.address});
     }
   }
@@ -331,7 +332,7 @@ void BorderMonitor::update_health(Border& border) {
   // What is known of the other borders may be many seconds old.
   is_scan_requested_ |= health > border.health;
   border.health = health;
-  ++generation_;
+  advance_generation();
   if (log_budget_.take_token(current_time_)) {
     environment_.log_event(fmt::format("border={} health={}", border.name, to_string(health)));
   }

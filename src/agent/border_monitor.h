@@ -14,7 +14,8 @@ namespace blocknat::agent {
 
 inline constexpr std::size_t kSelectedBorderCount = 2;
 
-/// The borders through which one host sends. It is valid for one BorderMonitor generation.
+/// The borders through which one tunnel socket sends. Hosts that share the socket share them, so
+/// that their packets fill few bundles.
 struct BorderSelection {
   bool is_empty = true;
   std::array<std::uint16_t, kSelectedBorderCount> indexes{};
@@ -53,17 +54,15 @@ class BorderMonitor {
   bool is_border(Ipv4Address address) const;
   std::set<Ipv4Address> list_addresses() const;
 
-  /// Selects among the healthiest borders by rendezvous hash.
-  BorderSelection select_borders(HostId host_id) const;
-  /// Increases whenever selections must be computed again.
+  /// Returns borders that are chosen among the healthiest by rendezvous hash.
+  const BorderSelection& get_selection() const { return selection_; }
+  /// Increases whenever the membership or a border's health changes.
   std::uint64_t get_generation() const { return generation_; }
 
   /// Probes the borders of a host that has traffic, if they are due. `sender` identifies the host.
-  void probe_selected(const BorderSelection& selection, const tunnel::Probe& sender,
-                      MonotonicTime current_time);
+  void probe_selected(const tunnel::Probe& sender, MonotonicTime current_time);
   /// Proves that the host is alive (S7), and discovers borders that have recovered.
-  void send_keepalives(const BorderSelection& selection, const tunnel::Probe& sender,
-                       MonotonicTime current_time);
+  void send_keepalives(const tunnel::Probe& sender, MonotonicTime current_time);
 
   void handle_probe_reply(Ipv4Address source, const tunnel::ProbeReply& reply,
                           MonotonicTime current_time);
@@ -115,8 +114,7 @@ class BorderMonitor {
   };
 
   Border* find_border(Ipv4Address address);
-  std::array<std::uint16_t, kSelectedBorderCount> rank_borders(HostId host_id,
-                                                               Health worst_health) const;
+  std::array<std::uint16_t, kSelectedBorderCount> rank_borders(Health worst_health) const;
   void probe_if_due(Border& border, Duration interval, MonotonicTime current_time);
   void probe_next_in_rotation(MonotonicTime current_time);
   void scan_borders(MonotonicTime current_time);
@@ -126,6 +124,7 @@ class BorderMonitor {
   Duration scale_interval(Duration interval) const {
     return is_congested() ? kCongestionFactor * interval : interval;
   }
+  void advance_generation();
   void update_health(Border& border);
   void update_deadline();
 
@@ -133,6 +132,9 @@ class BorderMonitor {
   AgentEnvironment& environment_;
   std::vector<Border> borders_;
   tunnel::LogPosition membership_revision_;
+  /// The ID of the first host that was declared.
+  std::uint64_t rendezvous_key_ = 0;
+  BorderSelection selection_;
   /// The host that last caused a probe. Retries and scans are sent in its name.
   tunnel::Probe sender_;
   std::uint64_t generation_ = 1;

@@ -20,7 +20,6 @@ nat::TranslatorOptions make_translator_options(const HostOptions& options) {
 HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices services,
                      MonotonicTime current_time)
     : translator_(make_translator_options(options), *this, current_time),
-      tunnel_(services.tunnel),
       services_(services),
       index_(index),
       name_(std::move(options.name)),
@@ -92,7 +91,7 @@ void HostAgent::handle_stall(Duration duration) {
 }
 
 void HostAgent::handle_traffic(MonotonicTime current_time) {
-  services_.borders.probe_selected(selection_, probe_, current_time);
+  services_.borders.probe_selected(probe_, current_time);
 }
 
 void HostAgent::handle_timeout(MonotonicTime current_time) {
@@ -119,12 +118,6 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
 MonotonicTime HostAgent::get_next_deadline() const {
   return std::min({translator_.get_next_deadline(), session_.get_next_deadline(),
                    get_report_deadline(), next_heartbeat_time_});
-}
-
-void HostAgent::update_border_selection() {
-  if (get_host_id().is_valid()) {
-    selection_ = services_.borders.select_borders(get_host_id());
-  }
 }
 
 void HostAgent::send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) {
@@ -244,7 +237,6 @@ void HostAgent::apply_tunnel_config() {
   if (config.has_host()) {
     probe_.host_id = HostId(config.host().uid());
     services_.borders.set_borders(config, probe_.revision);
-    update_border_selection();
   }
 }
 
@@ -322,7 +314,7 @@ void HostAgent::start_heartbeat(MonotonicTime current_time) {
   // Keeping the phase keeps the hosts of a process spread out after a stall.
   next_heartbeat_time_ += interval * ((current_time - next_heartbeat_time_) / interval + 1);
   report_interval_ = 0s;
-  services_.borders.send_keepalives(selection_, probe_, current_time);
+  services_.borders.send_keepalives(probe_, current_time);
 }
 
 }  // namespace blocknat::agent

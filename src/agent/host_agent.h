@@ -69,17 +69,18 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   MonotonicTime get_next_deadline() const;
 
   void reset_vm(VmId vm_id, MonotonicTime current_time) { vms_.reset_vm(vm_id, current_time); }
-  void update_border_selection();
 
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override {
-    if (selection_.is_empty) [[unlikely]] {
+    const BorderSelection& selection = get_border_selection();
+    if (selection.is_empty) [[unlikely]] {
       ++counters_.unroutable_packets;
       return;
     }
     // Choosing by lease keeps the packets and fragments of a flow in order.
-    const Endpoint border = selection_.endpoints[lease_id.get_value() % kSelectedBorderCount];
-    std::memcpy(tunnel::append_data(tunnel_, border, probe_.host_id, lease_id, packet.size()),
-                packet.data(), packet.size());
+    const Endpoint border = selection.endpoints[lease_id.get_value() % kSelectedBorderCount];
+    std::memcpy(
+        tunnel::append_data(services_.tunnel, border, probe_.host_id, lease_id, packet.size()),
+        packet.data(), packet.size());
   }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
@@ -94,7 +95,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   bool is_registered() const { return registration_.is_registered(); }
   nat::Translator& get_translator() { return translator_; }
   const nat::Translator& get_translator() const { return translator_; }
-  const BorderSelection& get_border_selection() const { return selection_; }
+  const BorderSelection& get_border_selection() const { return services_.borders.get_selection(); }
   const HostView& get_view() const { return view_; }
   const SessionMonitor& get_session() const { return session_; }
   const VmReconciler& get_vms() const { return vms_; }
@@ -120,8 +121,6 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
 
   // What the packet path reads fits the first cache line.
   nat::Translator translator_;
-  Bundler& tunnel_;
-  BorderSelection selection_;
   /// The host's ID, incarnation and applied revision.
   tunnel::Probe probe_;
   SharedServices services_;
