@@ -189,10 +189,29 @@ void AgentDaemon::start_session(HostIndex host_index) {
 
 void AgentDaemon::watch_sockets() {
   tunnel_watcher_.emplace(loop_, tunnel_socket_->get_descriptor(),
-                          [this] { receive_tunnel_datagrams(); });
+                          [this] { receive_batch(&AgentDaemon::receive_tunnel_datagrams); });
   if (link_socket_) {
     link_watcher_.emplace(loop_, link_socket_->get_descriptor(),
-                          [this] { receive_link_datagrams(); });
+                          [this] { receive_batch(&AgentDaemon::receive_link_datagrams); });
+  }
+}
+
+void AgentDaemon::receive_batch(void (AgentDaemon::*receive_readable)()) {
+  if (!link_socket_) {
+    (this->*receive_readable)();
+    return;
+  }
+  if (link_pacer_.is_busy() && !link_socket_->has_backlog() && !tunnel_socket_->has_backlog()) {
+    std::this_thread::sleep_until(link_pacer_.get_next_batch_time());
+  }
+  link_pacer_.record_batch(
+      link_socket_->get_counters().received_count + tunnel_socket_->get_counters().received_count,
+      get_monotonic_time());
+  if (link_pacer_.is_busy()) {
+    receive_tunnel_datagrams();
+    receive_link_datagrams();
+  } else {
+    (this->*receive_readable)();
   }
 }
 
@@ -204,16 +223,7 @@ void AgentDaemon::receive_tunnel_datagrams() {
 }
 
 void AgentDaemon::receive_link_datagrams() {
-  // Blocking the loop paces the tunnel socket too.
-  if (!link_socket_->has_backlog() && !tunnel_socket_->has_backlog()) {
-    std::this_thread::sleep_until(link_pacer_.get_next_batch_time());
-  }
-  const MonotonicTime start_time = get_monotonic_time();
-  const std::span<const Datagram> datagrams = link_socket_->receive_datagrams();
-  link_pacer_.record_batch(
-      link_socket_->get_counters().received_count + tunnel_socket_->get_counters().received_count,
-      start_time);
-  call_core(&AgentCore::handle_link_datagrams, datagrams);
+  call_core(&AgentCore::handle_link_datagrams, link_socket_->receive_datagrams());
 }
 
 void AgentDaemon::send_report(HostIndex host_index, const proto::AgentReport& report) {

@@ -46,6 +46,9 @@ class AgentDaemon final : private AgentEnvironment {
   void set_fast_path(fastpath::AgentFastPath* fast_path);
   void start_session(HostIndex host_index);
   void watch_sockets();
+  /// Reads the socket that became readable or, in a busy process with a stand-in link, waits for
+  /// the next batch time and reads both.
+  void receive_batch(void (AgentDaemon::*receive_readable)());
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
   /// Invokes `handler` on the core with `arguments` and the current time, then arms the timer.

@@ -23,6 +23,7 @@ class BatchPacer {
     next_batch_time_ = is_busy_ ? start_time + interval_ : start_time;
   }
 
+  bool is_busy() const { return is_busy_; }
   MonotonicTime get_next_batch_time() const { return next_batch_time_; }
 
  private:
