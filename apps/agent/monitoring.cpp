@@ -95,6 +95,13 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
     metrics.add_counter("blocknat_agent_drops_total", "Packets or bundles dropped.", count,
                         {{"reason", std::string(reason)}});
   };
+  visit_reasons<ParseStatus>([&](ParseStatus status) {
+    if (status != ParseStatus::Ok) {
+      add_drops(to_string(status), sum_translators(core, [&](const auto& counters) {
+                  return counters.parse_failures[status];
+                }));
+    }
+  });
   visit_reasons<nat::DropReason>([&](nat::DropReason reason) {
     add_drops(to_string(reason),
               sum_translators(core, [&](const auto& counters) { return counters.drops[reason]; }));

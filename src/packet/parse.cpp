@@ -160,6 +160,7 @@ std::string_view to_string(ParseStatus status) {
                                          "bad_transport_header",
                                          "unsupported_protocol",
                                          "unsupported_icmp_type"};
+  static_assert(std::size(kNames) == static_cast<std::size_t>(ParseStatus::Count));
   return kNames[static_cast<std::size_t>(status)];
 }
 

@@ -22,6 +22,7 @@ enum class ParseStatus : std::uint8_t {
   /// The IPv4 header is valid, and the addresses and lengths of the result are filled in.
   UnsupportedProtocol,
   UnsupportedIcmpType,
+  Count,
 };
 
 enum class PacketKind : std::uint8_t {

@@ -7,6 +7,7 @@
 
 #include "agent/nat/packet_path.h"
 #include "agent/nat/tables/stages.h"
+#include "agent/nat/translator.h"
 #include "packet/rewrite.h"
 
 namespace blocknat::nat {

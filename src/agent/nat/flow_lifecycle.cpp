@@ -155,25 +155,31 @@ tl::expected<std::uint32_t, RefusalReason> create_flow(TranslatorState& state, V
   if (const auto reason = check_limits(state, vm)) {
     return tl::unexpected(*reason);
   }
-  const auto tuple =
-      allocate_tuple(state, vm_index, {parsed.destination, vm.pool_index, parsed.protocol});
+  const DestinationKey key{parsed.destination, vm.pool_index, parsed.protocol};
+  const auto tuple = allocate_tuple(state, vm_index, key);
   if (!tuple) {
     return tl::unexpected(tuple.error());
   }
+  return start_flow(state, vm_index, parsed.source.port, key, *tuple);
+}
+
+std::uint32_t start_flow(TranslatorState& state, VmIndex vm_index, std::uint16_t private_port,
+                         const DestinationKey& key, Tuple tuple) {
+  Vm& vm = state.vms[vm_index];
   const BlockSet& blocks = state.pools[vm.pool_index].blocks;
-  const Endpoint public_endpoint = blocks.get_endpoint(tuple->position);
+  const Endpoint public_endpoint = blocks.get_endpoint(tuple.position);
   const std::uint32_t flow_index = state.flows.insert_flow({
-      .remote_address = parsed.destination.address,
+      .remote_address = key.remote.address,
       .public_address = public_endpoint.address,
-      .remote_port = parsed.destination.port,
+      .remote_port = key.remote.port,
       .public_port = public_endpoint.port,
-      .protocol = parsed.protocol,
+      .protocol = key.protocol,
       .state = FlowState::Closed,
-      .private_port = parsed.source.port,
-      .lease_id = blocks.get_chunk_block(tuple->position.chunk_index).lease_id,
-      .destination_index = tuple->destination_index,
+      .private_port = private_port,
+      .lease_id = blocks.get_chunk_block(tuple.position.chunk_index).lease_id,
+      .destination_index = tuple.destination_index,
       .vm_index = vm_index,
-      .chunk_index = tuple->position.chunk_index,
+      .chunk_index = tuple.position.chunk_index,
   });
   start_connection(state, vm, flow_index);
   return flow_index;

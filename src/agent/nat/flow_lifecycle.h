@@ -6,6 +6,7 @@
 #include <optional>
 #include <tl/expected.hpp>
 
+#include "agent/nat/port_allocator.h"
 #include "agent/nat/translator_state.h"
 #include "packet/parse.h"
 
@@ -14,6 +15,10 @@ namespace blocknat::nat {
 /// Creates a flow in state Opening for the first packet `parsed`, and returns its index.
 tl::expected<std::uint32_t, RefusalReason> create_flow(TranslatorState& state, VmIndex vm_index,
                                                        const ParsedPacket& parsed);
+
+/// The second half of create_flow, for a `tuple` that allocate_tuple has reserved for the VM.
+std::uint32_t start_flow(TranslatorState& state, VmIndex vm_index, std::uint16_t private_port,
+                         const DestinationKey& key, Tuple tuple);
 
 /// Starts a new connection on the tuple of a closed flow, unless a limit of its VM forbids that.
 std::optional<RefusalReason> reconnect_flow(TranslatorState& state, std::uint32_t flow_index);

@@ -22,16 +22,9 @@ namespace {
 void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPacket& parsed) {
   const std::span<std::uint8_t> bytes(packet.data, packet.length);
   ParsedPacket quoted;
-  if (const ParseStatus status = parse_quoted_packet(bytes, parsed, quoted);
-      status != ParseStatus::Ok) {
-    count_parse_failure(state, status);
-    return;
-  }
-  const std::uint32_t flow_index = state.flows.find_flow(
-      Direction::Inbound, make_inbound_key(quoted.protocol, quoted.source, quoted.destination));
-  if (flow_index == kNoIndex || quoted.kind == PacketKind::EchoReply ||
-      !state.flows[flow_index].is_live()) {
-    state.count_drop(DropReason::Unsolicited);
+  const std::uint32_t flow_index =
+      find_quoted_flow(state, Direction::Inbound, packet, parsed, quoted);
+  if (flow_index == kNoIndex) {
     return;
   }
   Flow& flow = state.flows[flow_index];

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/nat/flow_lifecycle.h"
+#include "agent/nat/translator.h"
 #include "agent/nat/types/offload.h"
 
 namespace blocknat::nat {
@@ -60,11 +61,11 @@ void remove_offloaded_flow(TranslatorState& state, std::uint32_t flow_index) {
 
 void Translator::reclaim_flow(IpProtocol protocol, Endpoint public_endpoint, Endpoint remote,
                               MonotonicTime current_time) {
-  advance_time(*state_, current_time);
-  const std::uint32_t flow_index = state_->flows.find_flow(
+  advance_time(state_, current_time);
+  const std::uint32_t flow_index = state_.flows.find_flow(
       Direction::Inbound, make_inbound_key(protocol, public_endpoint, remote));
-  if (flow_index != kNoIndex && state_->flows[flow_index].is_offloaded) {
-    remove_offloaded_flow(*state_, flow_index);
+  if (flow_index != kNoIndex && state_.flows[flow_index].is_offloaded) {
+    remove_offloaded_flow(state_, flow_index);
   }
 }
 

@@ -15,7 +15,7 @@
 namespace blocknat::nat {
 namespace {
 
-enum class Outcome { Handled, NeedsPort };
+enum class Outcome { Handled, CreatedFlow, NeedsPort };
 
 /// Returns the length of the largest packet that `packet` becomes on the wire.
 std::uint32_t get_wire_length(const Packet& packet, const ParsedPacket& parsed) {
@@ -95,17 +95,9 @@ void prepare_fragmentation(TranslatorState& state, const Flow& flow, Packet& pac
 void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPacket& parsed) {
   const std::span<std::uint8_t> bytes(packet.data, packet.length);
   ParsedPacket quoted;
-  if (const ParseStatus status = parse_quoted_packet(bytes, parsed, quoted);
-      status != ParseStatus::Ok) {
-    count_parse_failure(state, status);
-    return;
-  }
-  const std::uint32_t flow_index = state.flows.find_flow(
-      Direction::Outbound,
-      make_outbound_key(quoted.protocol, packet.vm_index, quoted.destination.port, quoted.source));
-  if (flow_index == kNoIndex || quoted.kind == PacketKind::EchoRequest ||
-      quoted.destination.address != parsed.source.address) {
-    state.count_drop(DropReason::NoFlow);
+  const std::uint32_t flow_index =
+      find_quoted_flow(state, Direction::Outbound, packet, parsed, quoted);
+  if (flow_index == kNoIndex) {
     return;
   }
   const Flow& flow = state.flows[flow_index];
@@ -128,7 +120,8 @@ void forward_first_packet(TranslatorState& state, Flow& flow, Packet& packet,
   forward_packet(state, flow, packet, parsed);
 }
 
-Outcome open_flow(TranslatorState& state, Packet& packet, const ParsedPacket& parsed) {
+Outcome open_flow(TranslatorState& state, Packet& packet, const ParsedPacket& parsed,
+                  bool is_overloaded = false) {
   const bool can_open = parsed.kind == PacketKind::Udp || parsed.kind == PacketKind::EchoRequest ||
                         is_tcp_syn(packet, parsed);
   if (!can_open || !is_answerable(parsed.destination.address)) {
@@ -140,14 +133,19 @@ Outcome open_flow(TranslatorState& state, Packet& packet, const ParsedPacket& pa
     refuse_packet(state, packet, parsed, RefusalReason::ForbiddenDestination);
     return Outcome::Handled;
   }
+  if (const Vm& vm = state.vms[packet.vm_index]; is_overloaded && vm.live_flow_count >= vm.floor) {
+    refuse_packet(state, packet, parsed, RefusalReason::Overloaded);
+    return Outcome::Handled;
+  }
   const auto flow_index = create_flow(state, packet.vm_index, parsed);
   if (flow_index) {
     forward_first_packet(state, state.flows[*flow_index], packet, parsed);
-  } else if (flow_index.error() == RefusalReason::PoolExhausted) {
-    return Outcome::NeedsPort;
-  } else {
-    refuse_packet(state, packet, parsed, flow_index.error());
+    return Outcome::CreatedFlow;
   }
+  if (flow_index.error() == RefusalReason::PoolExhausted) {
+    return Outcome::NeedsPort;
+  }
+  refuse_packet(state, packet, parsed, flow_index.error());
   return Outcome::Handled;
 }
 
@@ -185,7 +183,7 @@ void handle_fragment(TranslatorState& state, const Packet& fragment) {
   }
 }
 
-Outcome translate_packet(PacketContext& context) {
+Outcome translate_packet(PacketContext& context, bool is_overloaded = false) {
   Packet& packet = *context.packet;
   TranslatorState& state = *context.state;
   const ParsedPacket& parsed = context.parsed;
@@ -206,7 +204,7 @@ Outcome translate_packet(PacketContext& context) {
     return Outcome::Handled;
   }
   if (!resolve_flow<Direction::Outbound>(context) || parsed.kind == PacketKind::EchoReply) {
-    return open_flow(state, packet, parsed);
+    return open_flow(state, packet, parsed, is_overloaded);
   }
   const std::uint32_t flow_index = context.flow_index;
   if (is_tcp_syn(packet, parsed)) [[unlikely]] {
@@ -219,9 +217,13 @@ Outcome translate_packet(PacketContext& context) {
   return Outcome::Handled;
 }
 
-void translate_group(std::span<Packet> packets, MonotonicTime current_time) {
-  const auto translate_or_queue = [](PacketContext& context) {
-    if (translate_packet(context) == Outcome::NeedsPort) [[unlikely]] {
+/// Adds the flows that it creates to `new_flow_count`.
+void translate_group(std::span<Packet> packets, MonotonicTime current_time,
+                     std::size_t max_new_flow_count, std::size_t& new_flow_count) {
+  const auto translate_or_queue = [&](PacketContext& context) {
+    const Outcome outcome = translate_packet(context, new_flow_count >= max_new_flow_count);
+    new_flow_count += outcome == Outcome::CreatedFlow;
+    if (outcome == Outcome::NeedsPort) [[unlikely]] {
       queue_or_refuse_packet(*context.state, *context.packet);
     }
   };
@@ -272,8 +274,13 @@ void send_or_queue_packet(TranslatorState& state, VmIndex vm_index, std::span<st
   }
 }
 
-void translate_outbound(std::span<Packet> packets, MonotonicTime current_time) {
-  for_each_group(packets, [&](std::span<Packet> group) { translate_group(group, current_time); });
+std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
+                               std::size_t max_new_flow_count) {
+  std::size_t new_flow_count = 0;
+  for_each_group(packets, [&](std::span<Packet> group) {
+    translate_group(group, current_time, max_new_flow_count, new_flow_count);
+  });
+  return new_flow_count;
 }
 
 }  // namespace blocknat::nat

@@ -7,15 +7,32 @@
 
 namespace blocknat::nat {
 
-void count_parse_failure(TranslatorState& state, ParseStatus status) {
-  // DropReason begins with the failures of ParseStatus, in the same order.
-  static_assert(static_cast<int>(ParseStatus::UnsupportedIcmpType) - 1 ==
-                static_cast<int>(DropReason::UnsupportedIcmpType));
-  state.count_drop(static_cast<DropReason>(static_cast<int>(status) - 1));
+std::uint32_t find_quoted_flow(TranslatorState& state, Direction direction, const Packet& packet,
+                               const ParsedPacket& parsed, ParsedPacket& quoted) {
+  if (const ParseStatus status = parse_quoted_packet({packet.data, packet.length}, parsed, quoted);
+      status != ParseStatus::Ok) {
+    state.count_drop(status);
+    return kNoIndex;
+  }
+  // The quoted packet travelled in the opposite direction.
+  const bool is_outbound = direction == Direction::Outbound;
+  const FlowKey key = is_outbound
+                          ? make_outbound_key(quoted.protocol, packet.vm_index,
+                                              quoted.destination.port, quoted.source)
+                          : make_inbound_key(quoted.protocol, quoted.source, quoted.destination);
+  const std::uint32_t flow_index = state.flows.find_flow(direction, key);
+  if (flow_index != kNoIndex &&
+      (is_outbound ? quoted.kind != PacketKind::EchoRequest &&
+                         quoted.destination.address == parsed.source.address
+                   : quoted.kind != PacketKind::EchoReply && state.flows[flow_index].is_live())) {
+    return flow_index;
+  }
+  state.count_drop(is_outbound ? DropReason::NoFlow : DropReason::Unsolicited);
+  return kNoIndex;
 }
 
 void drop_unparsed_packet(Direction direction, const PacketContext& context) {
-  count_parse_failure(*context.state, context.status);
+  context.state->count_drop(context.status);
   if (direction == Direction::Outbound && context.status == ParseStatus::UnsupportedProtocol &&
       has_valid_sender(*context.state, *context.packet, context.parsed) &&
       !context.parsed.is_fragment && is_answerable(context.parsed.destination.address)) {

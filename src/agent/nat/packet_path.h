@@ -45,8 +45,10 @@ FlowKey make_packet_key(const Packet& packet, const ParsedPacket& parsed) {
              : make_inbound_key(parsed.protocol, parsed.destination, parsed.source);
 }
 
-/// Counts a packet that the parser rejected.
-void count_parse_failure(TranslatorState& state, ParseStatus status);
+/// Parses the packet that the ICMP error `packet` quotes into `quoted`, and returns the index of
+/// its flow. Counts a drop and returns kNoIndex if there is none.
+std::uint32_t find_quoted_flow(TranslatorState& state, Direction direction, const Packet& packet,
+                               const ParsedPacket& parsed, ParsedPacket& quoted);
 
 /// Counts a packet whose status is not Ok, and tells a VM that its protocol is unsupported.
 void drop_unparsed_packet(Direction direction, const PacketContext& context);

@@ -3,6 +3,7 @@
 #include "agent/nat/flow_lifecycle.h"
 #include "agent/nat/offload_sync.h"
 #include "agent/nat/snapshot_format.h"
+#include "agent/nat/translator.h"
 
 namespace blocknat::nat {
 namespace {
@@ -115,7 +116,7 @@ void encode_stray(const TranslatorState& state, const FlowKey& key, const StrayR
 }  // namespace
 
 std::string Translator::export_state(MonotonicTime current_time) {
-  TranslatorState& state = *state_;
+  TranslatorState& state = state_;
   advance_time(state, current_time);
   google::protobuf::Arena arena;
   Snapshot& snapshot = *google::protobuf::Arena::CreateMessage<Snapshot>(&arena);

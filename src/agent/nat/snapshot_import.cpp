@@ -6,6 +6,7 @@
 #include "agent/nat/outbound.h"
 #include "agent/nat/port_allocator.h"
 #include "agent/nat/snapshot_format.h"
+#include "agent/nat/translator.h"
 #include "packet/syn_options.h"
 
 namespace blocknat::nat {
@@ -199,8 +200,8 @@ Status import_snapshot(TranslatorState& state, const Snapshot& snapshot) {
 }  // namespace
 
 Status Translator::import_state(std::string_view serialized_state, MonotonicTime current_time) {
-  BLOCKNAT_CHECK(state_->pools.empty(), "import_state needs a new translator");
-  state_->clock.advance_to(current_time);
+  BLOCKNAT_CHECK(state_.pools.empty(), "import_state needs a new translator");
+  state_.clock.advance_to(current_time);
   google::protobuf::Arena arena;
   Snapshot& snapshot = *google::protobuf::Arena::CreateMessage<Snapshot>(&arena);
   if (serialized_state.size() > INT32_MAX ||
@@ -212,7 +213,7 @@ Status Translator::import_state(std::string_view serialized_state, MonotonicTime
     return make_error("translator snapshot has format_version={}, expected {}",
                       snapshot.format_version(), kSnapshotFormatVersion);
   }
-  if (const Status status = import_snapshot(*state_, snapshot); !status) {
+  if (const Status status = import_snapshot(state_, snapshot); !status) {
     return make_error("translator snapshot rejected: {}", status.error().message);
   }
   return {};

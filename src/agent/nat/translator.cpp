@@ -166,35 +166,33 @@ Vm& TranslatorState::attach_vm(VmIndex vm_index, const VmConfig& config) {
 
 Translator::Translator(const TranslatorOptions& options, TranslatorSink& sink,
                        MonotonicTime current_time)
-    : state_(std::make_unique<TranslatorState>(options, sink, current_time)) {}
-
-Translator::~Translator() = default;
+    : state_(options, sink, current_time) {}
 
 void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  if (!state_->pool_indexes.contains(config.id)) {
-    create_pool(*state_, config);
+  state_.clock.advance_to(current_time);
+  if (!state_.pool_indexes.contains(config.id)) {
+    create_pool(state_, config);
   }
-  const PoolIndex pool_index = state_->pool_indexes[config.id];
-  Pool& pool = state_->pools[pool_index];
+  const PoolIndex pool_index = state_.pool_indexes[config.id];
+  Pool& pool = state_.pools[pool_index];
   BLOCKNAT_CHECK(config.block_size == pool.config.block_size, "block_size changed from {} to {}",
                  pool.config.block_size, config.block_size);
   pool.is_declared = true;
   if (!has_same_timeouts(std::exchange(pool.config, config), config)) {
-    reschedule_flows(*state_);
+    reschedule_flows(state_);
   }
-  for (Vm& vm : state_->vms) {
+  for (Vm& vm : state_.vms) {
     if (vm.pool_index == pool_index) {
       configure_vm_flows(vm, config);
     }
   }
-  update_floors(*state_, pool_index);
-  reconcile_pool(*state_, pool);
+  update_floors(state_, pool_index);
+  reconcile_pool(state_, pool);
 }
 
 void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  Pool* const pool = find_pool(*state_, gateway_id);
+  state_.clock.advance_to(current_time);
+  Pool* const pool = find_pool(state_, gateway_id);
   if (pool == nullptr) {
     return;
   }
@@ -204,28 +202,27 @@ void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time
     }
   }
   pool->is_declared = false;
-  evaluate_pools(*state_);
+  evaluate_pools(state_);
 }
 
 void Translator::set_pool_status(GatewayId gateway_id, const PoolStatus& status,
                                  MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  if (Pool* const pool = find_pool(*state_, gateway_id);
-      pool != nullptr && pool->status != status) {
+  state_.clock.advance_to(current_time);
+  if (Pool* const pool = find_pool(state_, gateway_id); pool != nullptr && pool->status != status) {
     pool->status = status;
-    reconcile_pool(*state_, *pool);
+    reconcile_pool(state_, *pool);
   }
 }
 
 void Translator::set_control_plane_reachable(bool is_reachable, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  if (std::exchange(state_->is_control_plane_reachable, is_reachable) != is_reachable) {
-    process_buffers(*state_);
+  state_.clock.advance_to(current_time);
+  if (std::exchange(state_.is_control_plane_reachable, is_reachable) != is_reachable) {
+    process_buffers(state_);
   }
 }
 
 Result<VmIndex> Translator::add_vm(const VmConfig& config, MonotonicTime current_time) {
-  TranslatorState& state = *state_;
+  TranslatorState& state = state_;
   state.clock.advance_to(current_time);
   if (const auto entry = state.vm_indexes.find(config.id); entry != state.vm_indexes.end()) {
     state.vms[entry->second].port_handle = config.port_handle;
@@ -250,7 +247,7 @@ Result<VmIndex> Translator::add_vm(const VmConfig& config, MonotonicTime current
 }
 
 void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
-  TranslatorState& state = *state_;
+  TranslatorState& state = state_;
   state.clock.advance_to(current_time);
   const auto entry = state.vm_indexes.extract(vm_id);
   if (entry.empty()) {
@@ -273,7 +270,7 @@ void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
 }
 
 void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time) {
-  TranslatorState& state = *state_;
+  TranslatorState& state = state_;
   state.clock.advance_to(current_time);
   if (const auto entry = state.block_locations.find(config.id);
       entry != state.block_locations.end()) {
@@ -299,44 +296,40 @@ void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time
 }
 
 void Translator::withdraw_lease(LeaseId lease_id, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  if (const auto entry = state_->block_locations.find(lease_id);
-      entry != state_->block_locations.end()) {
-    withdraw_block(*state_, state_->pools[entry->second.pool_index], entry->second.slot);
+  state_.clock.advance_to(current_time);
+  if (const auto entry = state_.block_locations.find(lease_id);
+      entry != state_.block_locations.end()) {
+    withdraw_block(state_, state_.pools[entry->second.pool_index], entry->second.slot);
   }
 }
 
 std::vector<LeaseId> Translator::take_released_leases() {
-  return std::exchange(state_->released_leases, {});
+  return std::exchange(state_.released_leases, {});
 }
 
 std::vector<GatewayDemand> Translator::take_demands() {
-  state_->has_control_update = false;
+  state_.has_control_update = false;
   std::vector<GatewayDemand> demands;
-  demands.reserve(state_->pool_indexes.size());
-  for (const auto& [gateway_id, pool_index] : state_->pool_indexes) {
-    if (state_->pools[pool_index].is_declared) {
-      demands.push_back(state_->pools[pool_index].demand);
+  demands.reserve(state_.pool_indexes.size());
+  for (const auto& [gateway_id, pool_index] : state_.pool_indexes) {
+    if (state_.pools[pool_index].is_declared) {
+      demands.push_back(state_.pools[pool_index].demand);
     }
   }
   return demands;
 }
 
-bool Translator::has_control_update() const {
-  return state_->has_control_update;
-}
-
 void Translator::set_borders_reachable(bool is_reachable, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  state_->clock.set_paused(!is_reachable);
+  state_.clock.advance_to(current_time);
+  state_.clock.set_paused(!is_reachable);
 }
 
 void Translator::postpone_expiry(Duration duration) {
-  state_->clock.postpone_by(duration);
+  state_.clock.postpone_by(duration);
 }
 
 void Translator::handle_timeout(MonotonicTime current_time) {
-  TranslatorState& state = *state_;
+  TranslatorState& state = state_;
   advance_time(state, current_time);
   const bool is_tick_due = state.clock.get_tick() > state.processed_tick;
   if (is_tick_due) {
@@ -350,21 +343,11 @@ void Translator::handle_timeout(MonotonicTime current_time) {
   }
 }
 
-MonotonicTime Translator::get_next_deadline() const {
-  const TranslatorState& state = *state_;
-  if (state.has_withdrawn_flows) {
-    return state.clock.get_current_time();
-  }
-  const bool needs_tick = state.get_tuple_count() != 0 || !state.strays.empty();
-  return std::min({state.buffer_deadline, state.evaluation_deadline,
-                   needs_tick ? state.clock.get_tick_time(state.processed_tick + 1) : kNoDeadline});
-}
-
 void Translator::set_offload(FlowOffload* offload, MonotonicTime current_time) {
-  state_->clock.advance_to(current_time);
-  if (offload != state_->offload) {
-    reschedule_flows(*state_);
-    state_->offload = offload;
+  state_.clock.advance_to(current_time);
+  if (offload != state_.offload) {
+    reschedule_flows(state_);
+    state_.offload = offload;
   }
 }
 

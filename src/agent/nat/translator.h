@@ -3,59 +3,26 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "agent/nat/translator_state.h"
 #include "agent/nat/types/config.h"
+#include "agent/nat/types/packet.h"
 #include "agent/nat/types/status.h"
 #include "base/result.h"
 
 namespace blocknat::nat {
 
-class FlowOffload;
-class Translator;
-struct TranslatorState;
+inline constexpr std::size_t kNoNewFlowLimit = SIZE_MAX;
 
-/// Receives the packets that a Translator generates or has buffered: refusals, resets, ICMP
-/// errors, fragments and first packets that waited for a grant. Any non-const Translator method
-/// may call it. `packet` has complete checksums and is valid during the call only. A sink must
-/// not call back into the Translator.
-class TranslatorSink {
- public:
-  virtual ~TranslatorSink() = default;
-  virtual void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) = 0;
-  virtual void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) = 0;
-  /// Called for gateways with `flow_log`.
-  virtual void record_flow_event(FlowEvent /*event*/, const FlowInfo& /*flow*/) {}
-};
-
-/// One IPv4 packet of a batch. It is rewritten in place and never grows.
-struct Packet {
-  /// The translator of the packet's host. A batch may mix hosts.
-  Translator* translator = nullptr;
-  std::uint8_t* data = nullptr;
-  /// Input for an inbound packet, output for an outbound packet.
-  LeaseId lease_id;
-  /// Output for an inbound packet: VmConfig::port_handle of the receiver.
-  std::uint64_t port_handle = 0;
-  /// On output, link-layer padding is removed.
-  std::uint32_t length = 0;
-  /// Input for an outbound packet, output for an inbound packet.
-  VmIndex vm_index = 0;
-  /// Segmentation offload: the payload bytes per segment, or 0 for an ordinary packet.
-  std::uint16_t segment_size = 0;
-  /// Checksum offload: the TCP or UDP checksum field holds only the pseudo-header sum.
-  bool has_partial_checksum = false;
-  /// Output: true if the caller must send the packet. Otherwise it was dropped and counted,
-  /// refused, buffered, or passed to the sink.
-  bool should_forward = false;
-};
-
-/// Translates packets from VMs. Batches of 16 or more hide memory latency.
-void translate_outbound(std::span<Packet> packets, MonotonicTime current_time);
+/// Translates packets from VMs, and returns the number of flows that they created. Batches of 16 or
+/// more hide memory latency. After `max_new_flow_count` new flows, only VMs with fewer live flows
+/// than their floor get one; the others are refused with RefusalReason::Overloaded.
+std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
+                               std::size_t max_new_flow_count = kNoNewFlowLimit);
 
 /// Translates packets from borders. A packet is forwarded only if its lease ID and full 5-tuple
 /// match a flow (S5).
@@ -67,7 +34,6 @@ class Translator {
  public:
   /// `sink` outlives the translator.
   Translator(const TranslatorOptions& options, TranslatorSink& sink, MonotonicTime current_time);
-  ~Translator();
   Translator(const Translator&) = delete;
   Translator& operator=(const Translator&) = delete;
 
@@ -98,7 +64,7 @@ class Translator {
   std::vector<GatewayDemand> take_demands();
   /// Returns true if a demand changed or a lease was released. Check it after each batch, and
   /// tell the control plane without delay.
-  bool has_control_update() const;
+  bool has_control_update() const { return state_.has_control_update; }
 
   /// While false, no idle timeout or hold advances. Initially true.
   void set_borders_reachable(bool is_reachable, MonotonicTime current_time);
@@ -106,7 +72,7 @@ class Translator {
   void postpone_expiry(Duration duration);
   void handle_timeout(MonotonicTime current_time);
   /// Constant time. Any non-const call can make it earlier.
-  MonotonicTime get_next_deadline() const;
+  MonotonicTime get_next_deadline() const { return state_.get_next_deadline(); }
 
   /// Hands live flows to `offload`, or takes all of them back if it is null.
   void set_offload(FlowOffload* offload, MonotonicTime current_time);
@@ -135,10 +101,10 @@ class Translator {
   Status import_state(std::string_view serialized_state, MonotonicTime current_time);
 
   /// For the implementation files of this directory.
-  TranslatorState& get_state() { return *state_; }
+  TranslatorState& get_state() { return state_; }
 
  private:
-  std::unique_ptr<TranslatorState> state_;
+  TranslatorState state_;
 };
 
 }  // namespace blocknat::nat

@@ -15,12 +15,14 @@
 #include "agent/nat/tables/flow_table.h"
 #include "agent/nat/tables/hold_queue.h"
 #include "agent/nat/tables/stray_table.h"
-#include "agent/nat/translator.h"
+#include "agent/nat/types/packet.h"
 #include "base/random.h"
 #include "packet/fragments.h"
 #include "packet/parse.h"
 
 namespace blocknat::nat {
+
+class FlowOffload;
 
 /// Owns the holds that stray packets caused. It is never attached.
 inline constexpr VmIndex kNoVm = 0;
@@ -105,6 +107,15 @@ struct alignas(64) TranslatorState {
   std::uint64_t get_tuple_count() const {
     return counters.live_flow_count + counters.held_tuple_count;
   }
+  MonotonicTime get_next_deadline() const {
+    if (has_withdrawn_flows) {
+      return clock.get_current_time();
+    }
+    const bool needs_tick = get_tuple_count() != 0 || !strays.empty();
+    return std::min({buffer_deadline, evaluation_deadline,
+                     needs_tick ? clock.get_tick_time(processed_tick + 1) : kNoDeadline});
+  }
+  void count_drop(ParseStatus status) { ++counters.parse_failures[status]; }
   void count_drop(DropReason reason) { ++counters.drops[reason]; }
   /// Counts a held tuple of the VM as live (`change` 1), or the reverse (`change` -1).
   void count_live_flow(VmIndex vm_index, int change) {

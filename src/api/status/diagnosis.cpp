@@ -75,6 +75,11 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
         fmt::format("Find the heavy VMs with `blocknat top --host {}`, then set max_flows_per_vm "
                     "or move them.",
                     input.vm.host())}},
+      {"overloaded",
+       {"the host's agent had more packets than it could translate",
+        fmt::format("Find the heavy VMs with `blocknat top --host {}`, then set "
+                    "max_connection_rate_per_vm or give the agent more CPU.",
+                    input.vm.host())}},
       {"forbidden_destination",
        {"the destination is a private, loopback, link-local or underlay address",
         "A gateway carries only internet traffic: route that destination over the tenant's own "

@@ -172,5 +172,28 @@ TEST_F(AllocationTest, ReportsUsageByPortAndDestination) {
   }
 }
 
+TEST_F(TranslatorTest, OverloadRefusesOnlyNewFlowsAboveTheFloor) {
+  const VmIndex light_vm = add_vm();
+  grant_blocks(4);
+  ASSERT_EQ(open_udp_flows(vm, gateway.min_ports_per_vm).size(), gateway.min_ports_per_vm);
+  const std::array<std::pair<VmIndex, std::uint16_t>, 4> sockets{
+      {{vm, 5000}, {vm, 5001}, {vm, last_client_port}, {light_vm, 5000}}};
+  std::array<Bytes, 4> buffers;
+  std::array<Packet, 4> packets;
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    buffers[index] = make_udp_packet({kVmAddress, sockets[index].second}, kServer);
+    packets[index] = {.translator = translator.get(),
+                      .data = buffers[index].data(),
+                      .length = static_cast<std::uint32_t>(buffers[index].size()),
+                      .vm_index = sockets[index].first};
+  }
+  EXPECT_EQ(translate_outbound(packets, current_time, 1), 2U);
+  for (std::size_t index = 0; index < packets.size(); ++index) {
+    EXPECT_EQ(packets[index].should_forward, index != 1);
+  }
+  EXPECT_EQ(get_counters().refusals[RefusalReason::Overloaded], 1U);
+  EXPECT_EQ(sink.deliveries.size(), 1U);
+}
+
 }  // namespace
 }  // namespace blocknat::nat

@@ -65,7 +65,7 @@ TEST_F(ForwardingTest, CountsInvalidSendersAndMalformedPackets) {
   EXPECT_FALSE(send_outbound(vm, {0x45, 0, 0}));
   EXPECT_EQ(get_counters().drops[DropReason::SpoofedSource], 1U);
   EXPECT_EQ(get_counters().drops[DropReason::UnknownVm], 1U);
-  EXPECT_EQ(get_counters().drops[DropReason::Truncated], 1U);
+  EXPECT_EQ(get_counters().parse_failures[ParseStatus::Truncated], 1U);
 }
 
 TEST_F(ForwardingTest, RefusesPrivateDestinationsAndIgnoresMulticast) {

@@ -6,33 +6,18 @@ namespace blocknat::nat {
 
 std::string_view to_string(RefusalReason reason) {
   constexpr std::string_view kNames[] = {
-      "pool_exhausted",     "control_plane_down", "grant_timeout",
-      "pending_queue_full", "vm_port_limit",      "vm_flow_limit",
-      "vm_rate_limit",      "flow_table_full",    "forbidden_destination"};
+      "pool_exhausted",        "control_plane_down", "grant_timeout", "pending_queue_full",
+      "vm_port_limit",         "vm_flow_limit",      "vm_rate_limit", "flow_table_full",
+      "forbidden_destination", "overloaded"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(RefusalReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }
 
 std::string_view to_string(DropReason reason) {
-  constexpr std::string_view kNames[] = {"truncated",
-                                         "not_ipv4",
-                                         "bad_ipv4_header",
-                                         "bad_checksum",
-                                         "source_route",
-                                         "bad_transport_header",
-                                         "unsupported_protocol",
-                                         "unsupported_icmp_type",
-                                         "unknown_vm",
-                                         "spoofed_source",
-                                         "ttl_expired",
-                                         "mtu_exceeded",
-                                         "no_flow",
-                                         "unsolicited",
-                                         "held_tuple",
-                                         "lease_mismatch",
-                                         "tcp_out_of_window",
-                                         "invalid_fragment",
-                                         "incomplete_datagram"};
+  constexpr std::string_view kNames[] = {
+      "unknown_vm",        "spoofed_source",   "ttl_expired",        "mtu_exceeded",
+      "no_flow",           "unsolicited",      "held_tuple",         "lease_mismatch",
+      "tcp_out_of_window", "invalid_fragment", "incomplete_datagram"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(DropReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }

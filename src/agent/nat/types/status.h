@@ -9,7 +9,7 @@
 
 #include "agent/nat/types/config.h"
 #include "agent/nat/types/flow_state.h"
-#include "packet/headers.h"
+#include "packet/parse.h"
 
 namespace blocknat::nat {
 
@@ -26,18 +26,13 @@ enum class RefusalReason : std::uint8_t {
   VmRateLimit,
   FlowTableFull,
   ForbiddenDestination,
+  /// The agent has more packets than it can translate, and serves the existing flows first.
+  Overloaded,
   Count,
 };
 
+/// Why a well-formed packet was dropped. ParseStatus has the reasons for the others.
 enum class DropReason : std::uint8_t {
-  Truncated,
-  NotIpv4,
-  BadIpv4Header,
-  BadChecksum,
-  SourceRoute,
-  BadTransportHeader,
-  UnsupportedProtocol,
-  UnsupportedIcmpType,
   UnknownVm,
   SpoofedSource,
   TtlExpired,
@@ -89,6 +84,7 @@ struct TranslatorCounters {
   std::uint64_t idle_expired_flows = 0;
   ReasonCounters<RefusalReason> refusals;
   ReasonCounters<DropReason> drops;
+  ReasonCounters<ParseStatus> parse_failures;
 };
 
 struct VmStatus {
