@@ -5,6 +5,7 @@
 
 #include "apps/agent/agent_daemon.h"
 #include "apps/agent/handover.h"
+#include "apps/agent/memory_preparer.h"
 #include "apps/agent/upgrader.h"
 #include "base/version.h"
 #include "io/clock.h"
@@ -48,6 +49,7 @@ Status run_agent(const AgentOptions& options, CommandLine command_line) {
   }
   set_handover_signal_blocked(true);
   EventLoop loop;
+  MemoryPreparer memory_preparer(loop);  // NOLINT(misc-const-correctness): its handler changes it.
   proto::ReloadStatus last_reload;
   BLOCKNAT_ASSIGN_OR_RETURN(daemon, start_daemon(loop, options, command_line, last_reload));
   Upgrader upgrader(loop, *daemon, std::move(command_line), std::move(last_reload));

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "apps/border/border_daemon.h"
+#include "io/background_cpus.h"
 #include "pki/credential_updater.h"
 
 namespace blocknat::border {
@@ -21,6 +22,7 @@ Status run_border(const BorderOptions& options) {
       CredentialUpdater::start(loop, {tls}, options.controllers, options.underlay.address);
   BLOCKNAT_RETURN_IF_ERROR(credential_updater);
   BLOCKNAT_ASSIGN_OR_RETURN(daemon, BorderDaemon::start(loop, tls, options));
+  move_to_background_cpus();  // The workers have started, and keep the affinity of the process.
   const SignalWatcher signals(loop, {SIGINT, SIGTERM}, [&daemon](int) { daemon->shut_down(); });
   loop.run();
   return {};

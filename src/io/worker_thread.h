@@ -4,6 +4,7 @@
 #include <memory>
 #include <thread>
 
+#include "io/background_cpus.h"
 #include "io/event_loop.h"
 
 namespace blocknat {
@@ -41,7 +42,10 @@ class WorkerThread {
   EventLoop& owner_loop_;
   std::shared_ptr<std::size_t> pending_count_ = std::make_shared<std::size_t>(0);
   EventLoop loop_;
-  std::jthread thread_{[this] { loop_.run(); }};
+  std::jthread thread_{[this] {
+    move_to_background_cpus();
+    loop_.run();
+  }};
 };
 
 }  // namespace blocknat

@@ -74,6 +74,12 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
   distribute_processes(layout.internet_workers,
                        take_cpus(available, layout.internet_workers.size()));
   distribute_processes(layout.borders, available);
+  for (auto* nodes : {&layout.agents, &layout.borders}) {
+    for (launcher::NodeSpec& node : *nodes) {
+      node.extra_arguments.push_back(
+          fmt::format("--background-cpus={}", fmt::join(control_cpus, ",")));
+    }
+  }
   return {};
 }
 

@@ -1,5 +1,6 @@
 #include "io/daemon/daemon.h"
 
+#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -8,6 +9,7 @@
 #include <csignal>
 
 #include "base/version.h"
+#include "io/background_cpus.h"
 #include "io/daemon/config_file_parser.h"
 #include "io/file.h"
 #include "io/link_faults.h"
@@ -31,6 +33,10 @@ void add_daemon_options(CLI::App& app, DaemonOptions& options) {
       ->capture_default_str();
   app.add_option("--link-faults", options.link_faults_path,
                  "File of injected network faults, written by the local cluster launcher");
+  app.add_option("--background-cpus", options.background_cpus,
+                 "CPUs for threads that carry no packets (default: those of the process)")
+      ->delimiter(',')
+      ->check(CLI::Range(0, CPU_SETSIZE - 1));
 }
 
 Result<TlsContext> initialize_daemon(const DaemonOptions& options) {
@@ -39,6 +45,7 @@ Result<TlsContext> initialize_daemon(const DaemonOptions& options) {
   spdlog::set_level(spdlog::level::from_str(options.log_level));
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
+  BLOCKNAT_RETURN_IF_ERROR(set_background_cpus(options.background_cpus));
   BLOCKNAT_RETURN_IF_ERROR(ensure_directory(options.data_directory));
   if (!options.link_faults_path.empty()) {
     BLOCKNAT_RETURN_IF_ERROR(attach_link_faults(options.link_faults_path));

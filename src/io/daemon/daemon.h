@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "io/transport/tls_context.h"
@@ -20,9 +21,13 @@ struct DaemonOptions {
   std::string metrics_endpoint;
   std::string log_level = "info";
   std::filesystem::path link_faults_path;
+  /// Empty by default, because only the operator knows which CPUs are spare. Set it if the process
+  /// is pinned: it removes millisecond stalls of the packet threads (journal/region-peak.md).
+  std::vector<unsigned> background_cpus;
 };
 
-/// Adds --config, --credentials, --data-directory, --metrics, --log-level, --link-faults and
+/// Adds --config, --credentials, --data-directory, --metrics, --log-level, --link-faults,
+/// --background-cpus and
 /// --version.
 void add_daemon_options(CLI::App& app, DaemonOptions& options);
 

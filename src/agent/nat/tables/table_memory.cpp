@@ -2,19 +2,16 @@
 
 #include <sys/mman.h>
 
-#include <condition_variable>
 #include <mutex>
 #include <new>
-#include <thread>
 
 namespace blocknat::nat {
 namespace {
 
 constexpr std::size_t kHugePageSize = 2 << 20;
 constexpr std::size_t kSmallPageSize = 4096;
-/// A process with more regions than this prepares further ones in the background.
-constexpr std::size_t kBackgroundRegionThreshold = 8;
-constexpr std::size_t kPreparedPageCount = 8 * kHugePageSize / kTablePageSize;
+constexpr std::size_t kPagesPerRegion = kHugePageSize / kTablePageSize;
+constexpr std::size_t kMaxReservePageCount = 8 * kPagesPerRegion;
 
 std::byte* allocate_region(bool use_huge_page) {
   auto* const region =
@@ -32,12 +29,11 @@ class PagePool {
     if (free_pages_.empty()) {
       // The first region has small pages, so that an idle agent's resident memory stays small.
       add_region(allocate_region(region_count_ != 0));
-      if (region_count_ == kBackgroundRegionThreshold) {
-        std::thread(&PagePool::prepare_regions, this).detach();
-      }
     }
-    if (free_pages_.size() <= kPreparedPageCount) {
-      shortage_condition_.notify_one();
+    const std::size_t reserve_count =
+        std::min(region_count_ * kPagesPerRegion / 2, kMaxReservePageCount);
+    if (shortage_handler_ && free_pages_.size() <= reserve_count) {
+      shortage_handler_();
     }
     void* const page = free_pages_.back();
     free_pages_.pop_back();
@@ -49,6 +45,16 @@ class PagePool {
     free_pages_.push_back(page);
   }
 
+  void add_prepared_region(std::byte* region) {
+    const std::scoped_lock lock(mutex_);
+    add_region(region);
+  }
+
+  void set_shortage_handler(std::function<void()> handler) {
+    const std::scoped_lock lock(mutex_);
+    shortage_handler_ = std::move(handler);
+  }
+
  private:
   void add_region(std::byte* region) {
     ++region_count_;
@@ -57,24 +63,8 @@ class PagePool {
     }
   }
 
-  /// In a virtual machine the first access to a huge page can take many milliseconds, during which
-  /// the packet thread would forward nothing.
-  [[noreturn]] void prepare_regions() {
-    std::unique_lock lock(mutex_);
-    while (true) {
-      shortage_condition_.wait(lock, [this] { return free_pages_.size() < kPreparedPageCount; });
-      lock.unlock();
-      std::byte* const region = allocate_region(true);
-      for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize) {
-        region[offset] = {};
-      }
-      lock.lock();
-      add_region(region);
-    }
-  }
-
   std::mutex mutex_;
-  std::condition_variable shortage_condition_;
+  std::function<void()> shortage_handler_;
   std::vector<void*> free_pages_;
   std::size_t region_count_ = 0;
 };
@@ -93,6 +83,22 @@ void* allocate_table_page() {
 
 void free_table_page(void* page) {
   get_page_pool().free_page(page);
+}
+
+void set_table_shortage_handler(std::function<void()> handler) {
+  get_page_pool().set_shortage_handler(std::move(handler));
+}
+
+std::byte* prepare_table_region() {
+  std::byte* const region = allocate_region(true);
+  for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize) {
+    region[offset] = {};
+  }
+  return region;
+}
+
+void add_table_region(std::byte* region) {
+  get_page_pool().add_prepared_region(region);
 }
 
 }  // namespace blocknat::nat

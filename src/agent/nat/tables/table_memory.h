@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <type_traits>
 #include <vector>
@@ -16,6 +17,13 @@ inline constexpr std::size_t kTablePageSize = 16384;
 /// with large tables gets them from transparent huge pages, which removes most TLB misses.
 void* allocate_table_page();
 void free_table_page(void* page);
+
+/// allocate_table_page calls `handler` while few free pages remain. The
+/// handler may arrange a later call of add_table_region, but must not allocate table pages.
+void set_table_shortage_handler(std::function<void()> handler);
+/// Returns resident memory for add_table_region. Thread-safe and slow.
+std::byte* prepare_table_region();
+void add_table_region(std::byte* region);
 
 /// An array that grows one page at a time. Elements never move.
 template <typename Element>
