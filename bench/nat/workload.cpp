@@ -23,13 +23,6 @@ std::discrete_distribution<std::uint32_t> make_zipf_distribution(std::uint32_t c
   return {count, 0.5, count + 0.5, [&](double rank) { return std::pow(rank, -exponent); }};
 }
 
-template <typename Function>
-Duration measure_time(Function function) {
-  const auto start_time = std::chrono::steady_clock::now();
-  function();
-  return std::chrono::steady_clock::now() - start_time;
-}
-
 std::span<std::uint8_t> build_segment(std::span<std::uint8_t> buffer, Connection& connection,
                                       Segment segment) {
   static constexpr std::array<std::uint8_t, 8> kSynOptions{2, 4, 0x05, 0xb4, 1, 3, 3, 7};
@@ -89,6 +82,17 @@ Workload::Workload(const WorkloadOptions& options)
   }
 }
 
+template <typename Function>
+void Workload::time_call(Function function) {
+  const auto start_time = std::chrono::steady_clock::now();
+  function();
+  const Duration call_time = std::chrono::steady_clock::now() - start_time;
+  translator_time_ += call_time;
+  if (options_.records_call_times) {
+    call_times_.push_back(call_time);
+  }
+}
+
 std::vector<bool>::reference Workload::get_socket_flag(const Connection& connection) {
   const std::uint64_t hash =
       combine_hashes(std::uint64_t{connection.host_index} << 32 | connection.destination_rank,
@@ -129,9 +133,13 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
         .length = static_cast<std::uint32_t>(bytes.size()),
         .vm_index = segment.is_outbound ? connection.vm_index : VmIndex{0}};
   }
-  translator_time_ += measure_time([&] {
-    (segment.is_outbound ? translate_outbound : translate_inbound)(
-        std::span(packets).first(connections.size()), current_time_);
+  time_call([&] {
+    const std::span batch = std::span(packets).first(connections.size());
+    if (segment.is_outbound) {
+      translate_outbound(batch, current_time_);
+    } else {
+      translate_inbound(batch, current_time_);
+    }
   });
   for (std::size_t index = 0; index < connections.size(); ++index) {
     check_translation(packets[index], connections[index], segment);
@@ -170,10 +178,12 @@ void Workload::close_connections(std::span<Connection> connections) {
 }
 
 void Workload::advance_time(Duration duration) {
-  current_time_ += duration;
+  const MonotonicTime start_time = std::exchange(current_time_, current_time_ + duration);
   for (const auto& translator : translators_) {
-    if (translator->get_next_deadline() <= current_time_) {
-      translator_time_ += measure_time([&] { translator->handle_timeout(current_time_); });
+    while (translator->get_next_deadline() <= current_time_) {
+      time_call([&] {
+        translator->handle_timeout(std::max(start_time, translator->get_next_deadline()));
+      });
       if (translator->has_control_update()) {
         grant_blocks(*translator);
       }
@@ -182,7 +192,7 @@ void Workload::advance_time(Duration duration) {
 }
 
 void Workload::grant_blocks(Translator& translator) {
-  translator_time_ += measure_time([&] {
+  time_call([&] {
     translator.take_released_leases();
     for (const GatewayDemand& demand : translator.take_demands()) {
       const bool is_satisfied = demand.leased_block_count >= demand.desired_block_count;
@@ -201,6 +211,10 @@ void Workload::grant_blocks(Translator& translator) {
 
 Duration Workload::take_translator_time() {
   return std::exchange(translator_time_, {});
+}
+
+std::vector<Duration> Workload::take_call_times() {
+  return std::exchange(call_times_, {});
 }
 
 std::size_t Workload::get_memory_usage() const {

@@ -18,6 +18,7 @@ struct WorkloadOptions {
   std::uint32_t gateways_per_host = 16;
   /// Destinations are drawn with Zipf exponent 1.1, and a host's VMs with exponent 1.
   std::uint32_t destination_count = 10000;
+  bool records_call_times = false;
 };
 
 /// The endpoints' view of one TCP connection.
@@ -55,6 +56,9 @@ class Workload : private TranslatorSink {
 
   /// Returns the time spent inside the translators since the last call.
   Duration take_translator_time();
+  /// Returns the duration of each call into a translator since the last call, if
+  /// WorkloadOptions::records_call_times is set.
+  std::vector<Duration> take_call_times();
   std::size_t get_memory_usage() const;
   std::uint64_t sum_counter(std::uint64_t TranslatorCounters::* counter) const;
 
@@ -65,6 +69,8 @@ class Workload : private TranslatorSink {
   void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) override;
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
 
+  template <typename Function>
+  void time_call(Function function);
   void grant_blocks(Translator& translator);
   void send_batch(std::span<Connection> connections, Segment segment);
   std::vector<bool>::reference get_socket_flag(const Connection& connection);
@@ -75,6 +81,7 @@ class Workload : private TranslatorSink {
   std::discrete_distribution<std::uint32_t> destination_distribution_;
   MonotonicTime current_time_{1s};
   Duration translator_time_{};
+  std::vector<Duration> call_times_;
   std::vector<std::unique_ptr<Translator>> translators_;
   std::uint64_t lease_count_ = 0;
   /// A bit per hash of an open socket, so that no socket is drawn twice.
