@@ -9,10 +9,8 @@
 namespace blocknat::agent {
 namespace {
 
-/// The borders that a keepalive probes in rotation, instead of one, within kRecentTrafficPeriod
-/// after traffic. The period covers a transfer that has stalled because its replies are lost.
-constexpr int kActiveRotationCount = 4;
-constexpr Duration kRecentTrafficPeriod = 5s;
+/// A border that was heard this recently needs no probe to show that its replies arrive.
+constexpr Duration kReceptionLifetime = 300ms;
 constexpr int kTimedPathCheckCount = 3;
 /// Below the keepalive interval, so that each keepalive of a single host has a path check.
 constexpr Duration kPathCheckInterval = 500ms;
@@ -74,9 +72,12 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
   update_deadline();
 }
 
-bool BorderMonitor::is_border(Ipv4Address address) const {
-  return std::ranges::any_of(
-      borders_, [&](const Border& border) { return border.endpoint.address == address; });
+bool BorderMonitor::record_reception(Ipv4Address source, MonotonicTime current_time) {
+  Border* border = find_border(source);
+  if (border != nullptr) {
+    border->last_reception_time = current_time;
+  }
+  return border != nullptr;
 }
 
 std::set<Ipv4Address> BorderMonitor::list_addresses() const {
@@ -106,7 +107,7 @@ void BorderMonitor::probe_selected(const tunnel::Probe& sender, MonotonicTime cu
   if (selection_.is_empty) {
     return;
   }
-  current_time_ = last_traffic_time_ = current_time;
+  current_time_ = current_time;
   const Duration interval = scale_interval(kTrafficProbeInterval);
   for (const std::uint16_t index : selection_.indexes) {
     if (current_time < borders_[index].last_probe_time + interval) [[likely]] {
@@ -121,7 +122,8 @@ void BorderMonitor::probe_selected(const tunnel::Probe& sender, MonotonicTime cu
   }
 }
 
-void BorderMonitor::send_keepalives(const tunnel::Probe& sender, MonotonicTime current_time) {
+void BorderMonitor::send_keepalives(const tunnel::Probe& sender, bool has_live_flows,
+                                    MonotonicTime current_time) {
   if (selection_.is_empty) {
     return;
   }
@@ -133,10 +135,9 @@ void BorderMonitor::send_keepalives(const tunnel::Probe& sender, MonotonicTime c
   for (const std::uint16_t index : selection_.preferred_indexes) {
     probe_if_due(borders_[index], kTrafficProbeInterval, current_time);
   }
-  const bool is_active =
-      current_time < last_traffic_time_ + kRecentTrafficPeriod && !is_congested();
-  for (int count = 0; count < (is_active ? kActiveRotationCount : 1); ++count) {
-    probe_next_in_rotation(current_time);
+  probe_next_in_rotation(current_time);
+  if (has_live_flows && !is_congested()) {
+    probe_reply_paths(current_time);
   }
   send_path_checks(current_time);
   update_deadline();
@@ -277,6 +278,14 @@ void BorderMonitor::probe_if_due(Border& border, Duration interval, MonotonicTim
 void BorderMonitor::probe_next_in_rotation(MonotonicTime current_time) {
   const std::size_t index = (sender_.host_id.get_value() + rotation_count_++) % borders_.size();
   probe_if_due(borders_[index], scale_interval(kTrafficProbeInterval), current_time);
+}
+
+void BorderMonitor::probe_reply_paths(MonotonicTime current_time) {
+  for (Border& border : borders_) {
+    if (!border.is_silent && current_time >= border.last_reception_time + kReceptionLifetime) {
+      probe_if_due(border, kReceptionLifetime, current_time);
+    }
+  }
 }
 
 void BorderMonitor::scan_borders(MonotonicTime current_time) {

@@ -31,8 +31,8 @@ struct BorderSelection {
 /// Thousands of agents must not keep overloaded borders overloaded with probes, so late replies
 /// from two borders slow probing down by kCongestionFactor, and scans have a budget.
 ///
-/// Replies arrive through every border, so the others are probed in rotation, and a silent one is
-/// sent a tunnel::PathCheck through a border that answers.
+/// Replies arrive through every border, so the keepalive of a host with a live flow probes each one
+/// that was not just heard. A silent one is sent a tunnel::PathCheck through a border that answers.
 class BorderMonitor {
  public:
   static constexpr Duration kTrafficProbeInterval = 100ms;
@@ -51,7 +51,8 @@ class BorderMonitor {
 
   /// Replaces the membership, unless a newer revision has been applied.
   void set_borders(const proto::HostConfig& config, tunnel::LogPosition revision);
-  bool is_border(Ipv4Address address) const;
+  /// Records that a datagram arrived from `source`. Returns false if that is no declared border.
+  bool record_reception(Ipv4Address source, MonotonicTime current_time);
   std::set<Ipv4Address> list_addresses() const;
 
   /// Returns borders that are chosen among the healthiest by rendezvous hash.
@@ -62,7 +63,8 @@ class BorderMonitor {
   /// Probes the borders of a host that has traffic, if they are due. `sender` identifies the host.
   void probe_selected(const tunnel::Probe& sender, MonotonicTime current_time);
   /// Proves that the host is alive (S7), and discovers borders that have recovered.
-  void send_keepalives(const tunnel::Probe& sender, MonotonicTime current_time);
+  void send_keepalives(const tunnel::Probe& sender, bool has_live_flows,
+                       MonotonicTime current_time);
 
   void handle_probe_reply(Ipv4Address source, const tunnel::ProbeReply& reply,
                           MonotonicTime current_time);
@@ -106,6 +108,7 @@ class BorderMonitor {
     /// The reply to an earlier probe is stale.
     MonotonicTime last_answered_probe_time = MonotonicTime::min();
     MonotonicTime last_probe_time = MonotonicTime::min();
+    MonotonicTime last_reception_time = MonotonicTime::min();
     /// The oldest unanswered probe's time; empty while the border is silent.
     std::optional<MonotonicTime> unanswered_since;
     MonotonicTime next_path_check_time = MonotonicTime::min();
@@ -117,6 +120,7 @@ class BorderMonitor {
   std::array<std::uint16_t, kSelectedBorderCount> rank_borders(Health worst_health) const;
   void probe_if_due(Border& border, Duration interval, MonotonicTime current_time);
   void probe_next_in_rotation(MonotonicTime current_time);
+  void probe_reply_paths(MonotonicTime current_time);
   void scan_borders(MonotonicTime current_time);
   void send_path_checks(MonotonicTime current_time);
   void record_late_reply(BorderId border_id);
@@ -146,7 +150,6 @@ class BorderMonitor {
   EventBudget log_budget_{.burst_count = 32, .refill_interval = 10s};
   /// The time of the last call that had one.
   MonotonicTime current_time_;
-  MonotonicTime last_traffic_time_ = MonotonicTime::min();
   BorderId last_late_border_;
   MonotonicTime last_late_reply_time_ = MonotonicTime::min();
   MonotonicTime congestion_end_time_ = MonotonicTime::min();

@@ -314,7 +314,8 @@ void HostAgent::start_heartbeat(MonotonicTime current_time) {
   // Keeping the phase keeps the hosts of a process spread out after a stall.
   next_heartbeat_time_ += interval * ((current_time - next_heartbeat_time_) / interval + 1);
   report_interval_ = 0s;
-  services_.borders.send_keepalives(probe_, current_time);
+  const bool has_live_flows = translator_.get_counters().live_flow_count != 0;
+  services_.borders.send_keepalives(probe_, has_live_flows, current_time);
 }
 
 }  // namespace blocknat::agent

@@ -52,7 +52,7 @@ void AgentCore::handle_device_packets(VmId vm_id, std::span<const std::span<std:
 }
 
 void AgentCore::read_tunnel_datagram(const Datagram& datagram, MonotonicTime current_time) {
-  if (!borders_.is_border(datagram.peer.address)) {
+  if (!borders_.record_reception(datagram.peer.address, current_time)) {
     ++counters_.drops[IngressDrop::UndeclaredBorder];
     return;
   }

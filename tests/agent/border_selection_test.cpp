@@ -37,7 +37,7 @@ TEST_F(BorderSelectionTest, RepeatsThePathCheckOfAnySilentBorderUntilItReturns) 
     const Endpoint border = get_border_endpoint(border_id);
     send_traffic(10s);
     auto silent_border = border_replies.extract(border);
-    advance_time(4400ms);
+    advance_time(1600ms);
     EXPECT_GE(std::ranges::count(path_checks, border.address), 2) << border_id;
 
     path_checks.clear();
@@ -48,6 +48,22 @@ TEST_F(BorderSelectionTest, RepeatsThePathCheckOfAnySilentBorderUntilItReturns) 
     return_path_check(border);
     advance_time(tunnel::PathCheck::kLifetime - 1ms);
     EXPECT_TRUE(path_checks.empty());
+    border_replies.insert(std::move(silent_border));
+  }
+}
+
+TEST_F(BorderSelectionTest, HostWithAnIdleFlowReportsAnySilentBorderWithin1600Milliseconds) {
+  committed.mutable_config()->mutable_gateways(0)->mutable_gateway()->set_udp_timeout_ms(3'600'000);
+  commit();
+  for (std::uint32_t border_id = 1; border_id <= kBorderCount; ++border_id) {
+    const Endpoint border = get_border_endpoint(border_id);
+    // The fault follows the border's last reply, each time at another phase of the heartbeat.
+    advance_time(20'460ms);
+    ASSERT_TRUE(send_reply(first_request, border));
+    auto silent_border = border_replies.extract(border);
+    path_checks.clear();
+    advance_time(1600ms);
+    EXPECT_GE(std::ranges::count(path_checks, border.address), 2) << border_id;
     border_replies.insert(std::move(silent_border));
   }
 }
@@ -99,7 +115,7 @@ TEST_F(BorderSelectionTest, UsesDrainedBorderOnlyIfNoOtherForwards) {
   EXPECT_EQ(send_traffic(500ms), first_request.border);
 }
 
-TEST_F(BorderSelectionTest, IdleHostSendsAtMostThreeProbesAndOneReportPerSecond) {
+TEST_F(BorderSelectionTest, HostWithoutFlowsSendsAtMostThreeProbesAndOneReportPerSecond) {
   advance_time(10s);
   const std::uint64_t previous_probe_count = core->get_borders().get_probe_count();
   const std::size_t previous_report_count = reports.size();
