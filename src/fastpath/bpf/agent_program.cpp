@@ -139,29 +139,6 @@ bool copy_to_ring(__sk_buff& buffer, uint64_t port_handle) {
   return true;
 }
 
-/// Returns true if a checksum inside the UDP payload, as of the VM's own tunnel, is left to a
-/// device. Only the daemon's socket reports where that checksum is.
-bool has_inner_partial_checksum(__sk_buff& buffer) {
-  constexpr uint32_t kHeaderSize = sizeof(Ipv4Header) + sizeof(UdpHeader);
-  auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
-  if (packet == nullptr || packet->is_tcp() ||
-      packet->udp.checksum == sum_pseudo_header(packet->ip)) {
-    return false;
-  }
-  // A program cannot read the offload state, but this helper changes nothing while a checksum is
-  // partial.
-  const uint16_t ip_checksum = packet->ip.checksum;
-  call_helper<BPF_FUNC_l4_csum_replace>(
-      &buffer, kEthernetHeaderSize + __builtin_offsetof(Ipv4Header, checksum), uint64_t{0},
-      uint64_t{1}, sizeof ip_checksum);
-  packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
-  if (packet == nullptr || packet->ip.checksum == ip_checksum) {
-    return true;
-  }
-  packet->ip.checksum = ip_checksum;
-  return false;
-}
-
 /// The ring costs no system call. When it is full, each VM's packets overflow into its own socket,
 /// so one VM's flood does not drop another's.
 int pass_to_daemon(__sk_buff& buffer) {
@@ -174,7 +151,6 @@ int pass_to_daemon(__sk_buff& buffer) {
   }
   const uint64_t port_handle = port->port_handle;
   const bool is_copied = is_from_vm(buffer, port->interface) &&
-                         !has_inner_partial_checksum(buffer) &&
                          (copy_to_ring<kSmallFrameSize>(buffer, port_handle) ||
                           copy_to_ring<kMaxUpcallFrameSize>(buffer, port_handle));
   return is_copied ? kConsumed : kContinue;
@@ -183,7 +159,8 @@ int pass_to_daemon(__sk_buff& buffer) {
 int handle_vm_frame(__sk_buff& buffer) {
   const AgentSettings* settings = find_element(settings_map, 0);
   if (settings == nullptr ||
-      !prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders))) {
+      !prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders)) ||
+      has_inner_partial_checksum(buffer)) {
     return kContinue;
   }
   const PacketHeaders* packet = find_plain_packet(buffer, kEthernetHeaderSize);

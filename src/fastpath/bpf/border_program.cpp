@@ -64,6 +64,9 @@ int forward_outbound(__sk_buff& buffer, const BorderSettings& settings,
 }
 
 int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
+  if (has_inner_partial_checksum(buffer)) {
+    return kContinue;
+  }
   PacketHeaders* packet = find_plain_packet(buffer, kEthernetHeaderSize);
   if (packet == nullptr || !is_public_unicast(packet->ip.source.get())) {
     return kContinue;

@@ -86,6 +86,30 @@ inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset
   return is_valid ? packet : nullptr;
 }
 
+/// Returns true if a checksum inside the UDP payload, as of the sender's own tunnel, is left to a
+/// device. Only the daemon's port reports where that checksum is. After encapsulation, neither a
+/// peer's UDP socket nor a NIC that parses headers would find it.
+inline bool has_inner_partial_checksum(__sk_buff& buffer) {
+  constexpr uint32_t kHeaderSize = sizeof(Ipv4Header) + sizeof(UdpHeader);
+  auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
+  if (packet == nullptr || packet->ip.protocol != IpProtocol::Udp ||
+      packet->udp.checksum == sum_pseudo_header(packet->ip)) {
+    return false;
+  }
+  // A program cannot read the offload state, but this helper changes nothing while a checksum is
+  // partial.
+  const uint16_t ip_checksum = packet->ip.checksum;
+  call_helper<BPF_FUNC_l4_csum_replace>(
+      &buffer, kEthernetHeaderSize + __builtin_offsetof(Ipv4Header, checksum), uint64_t{0},
+      uint64_t{1}, sizeof ip_checksum);
+  packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
+  if (packet == nullptr || packet->ip.checksum == ip_checksum) {
+    return true;
+  }
+  packet->ip.checksum = ip_checksum;
+  return false;
+}
+
 /// Returns the size on the wire of the plain packet at `offset`, or of its largest segment.
 inline uint32_t get_wire_size(const __sk_buff& buffer, uint32_t offset, const Ipv4Header& ip) {
   const auto* packet = buffer.gso_size != 0 ? find_header<PacketHeaders>(buffer, offset) : nullptr;

@@ -15,6 +15,7 @@ struct __attribute__((packed, may_alias)) OffloadHeader {
   static constexpr std::uint8_t kNeedsChecksum = 1;
   static constexpr std::uint8_t kSegmentNone = 0;
   static constexpr std::uint8_t kSegmentTcp = 1;
+  static constexpr std::uint8_t kSegmentTcpOverIpv6 = 4;
   static constexpr std::uint8_t kSegmentUdp = 5;
   static constexpr std::uint8_t kSegmentEcnFlag = 0x80;
 
@@ -31,8 +32,9 @@ static_assert(sizeof(OffloadHeader) == 10);
 /// The most arena space that expand_packet uses for one packet.
 inline constexpr std::size_t kMaxExpandedSize = 192 << 10;
 
-/// Appends the ordinary packets that `packet` stands for to `output`. Returns false, and appends
-/// nothing, if `header` contradicts the packet or the segments exceed kMaxExpandedSize.
+/// Appends the ordinary packets that `packet` stands for to `output`. The offloaded protocol may be
+/// inside a UDP tunnel. Returns false, and appends nothing, if `header` contradicts the packet or
+/// the segments exceed kMaxExpandedSize.
 [[nodiscard]] bool expand_packet(const OffloadHeader& header, std::span<std::uint8_t> packet,
                                  PacketArena& arena, std::vector<std::span<std::uint8_t>>& output);
 

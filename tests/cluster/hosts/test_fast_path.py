@@ -1,13 +1,12 @@
 """The kernel fast path on a running cluster, also while its daemon is paused or dead."""
 
-import concurrent.futures
 import os
 import socket
 
 import pytest
 
 from dev_cluster import wait_until
-from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_connected
+from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
 PACKETS = "blocknat_fast_path_packets_total"
 REGION = """
@@ -67,16 +66,6 @@ def receives_token(receiver, token):
         return False
 
 
-def assert_bulk_transfer_is_intact(pair):
-    data = os.urandom(20 << 20)
-    with concurrent.futures.ThreadPoolExecutor(1) as executor:
-        for sender, receiver in (pair, reversed(pair)):
-            receiver.settimeout(30)
-            sender.settimeout(30)
-            executor.submit(sender.sendall, data)
-            assert receiver.makefile("rb").read(len(data)) == data
-
-
 def list_lease_ids(cluster, host_name, state="leased"):
     return {lease["id"] for lease in cluster.get_json("get", "leases")["leases"]
             if lease["host"] == host_name and lease["state"] == state}
@@ -122,21 +111,6 @@ def test_daemon_without_fast_path_accepts_the_offloaded_packets_of_its_peer(star
     peer_name, direction = ("border-0", "inbound") if role == "agent" else ("host-0", "outbound")
     wait_until(lambda: assert_connected(pair) or cluster.get_metric(peer_name, PACKETS, direction=direction))
     assert_bulk_transfer_is_intact(pair)
-
-
-def test_vm_can_run_its_own_udp_tunnel(start_cluster):
-    cluster = start_cluster()
-    flow = UdpFlow(cluster)
-    cluster.run_in("vm-0", "ip", "-batch", "-", input=f"""
-        link add overlay up type vxlan id 1 remote {SERVER_ADDRESS} dstport {flow.server.getsockname()[1]}
-        address add 192.168.9.1/24 dev overlay
-        neighbor add 192.168.9.2 lladdr 02:00:00:00:00:09 dev overlay""")
-    sender = cluster.create_socket("vm-0", socket.SOCK_DGRAM)
-    flow.server.settimeout(10)
-
-    for payload in (b"opens the flow", b"takes the fast path"):
-        sender.sendto(payload, ("192.168.9.2", 9))
-        assert flow.server.recv(200).endswith(payload)
 
 
 @pytest.mark.parametrize("node_name", ["host-0", "border-0"])

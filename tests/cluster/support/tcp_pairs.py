@@ -1,5 +1,7 @@
 """TCP connections from VMs to the internet namespace, with both ends held by the test."""
 
+import concurrent.futures
+import os
 import socket
 
 SERVER_ADDRESS = "198.51.100.1"
@@ -37,3 +39,13 @@ def assert_connected(pair):
         receiver.settimeout(10)
         sender.sendall(b"x")
         assert receiver.recv(1) == b"x"
+
+
+def assert_bulk_transfer_is_intact(pair):
+    data = os.urandom(20 << 20)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        for sender, receiver in (pair, reversed(pair)):
+            receiver.settimeout(30)
+            sender.settimeout(30)
+            executor.submit(sender.sendall, data)
+            assert receiver.makefile("rb").read(len(data)) == data

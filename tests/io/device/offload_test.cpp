@@ -111,13 +111,34 @@ TEST_F(OffloadTest, SplitsUdpPayloadIntoDatagrams) {
   EXPECT_EQ(view_header<UdpHeader>(&output[2][sizeof(Ipv4Header)]).length.get(), 108);
 }
 
+TEST_F(OffloadTest, SplitsTcpInsideAUdpTunnel) {
+  constexpr std::size_t kTunnelHeaderSize = 22;
+  constexpr std::size_t kInnerOffset = sizeof(Ipv4Header) + sizeof(UdpHeader) + kTunnelHeaderSize;
+  add_segment(2500, kTcpAck | kTcpPsh);
+  Bytes payload = draw_bytes(kTunnelHeaderSize);
+  std::ranges::copy(segments[0], std::back_inserter(payload));
+  Bytes buffer(3000);
+  OffloadHeader header{.segmentation = OffloadHeader::kSegmentTcp, .segment_size = 1000};
+  Packets expected;
+  ASSERT_TRUE(expand_packet(header, segments[0], arena, expected));
+
+  header.flags = OffloadHeader::kNeedsChecksum;
+  header.checksum_start = kInnerOffset + sizeof(Ipv4Header);
+  ASSERT_TRUE(expand_packet(header, build_udp_packet(buffer, kSource, kDestination, payload), arena,
+                            output));
+
+  EXPECT_TRUE(std::ranges::all_of(output, has_valid_checksums));
+  EXPECT_TRUE(std::ranges::equal(output, expected, std::ranges::equal,
+                                 [](auto packet) { return packet.subspan(kInnerOffset); }));
+}
+
 TEST_F(OffloadTest, RejectsHeadersThatContradictThePacket) {
   add_segment(60'000);
   const std::vector<OffloadHeader> invalid_headers = {
       {.segmentation = OffloadHeader::kSegmentTcp, .segment_size = 0},
       {.segmentation = OffloadHeader::kSegmentTcp, .segment_size = 1},
       {.segmentation = OffloadHeader::kSegmentUdp, .segment_size = 1000},
-      {.segmentation = 4, .segment_size = 1000},
+      {.segmentation = 3, .segment_size = 1000},
       {.flags = OffloadHeader::kNeedsChecksum, .checksum_start = 20, .checksum_offset = 60'019},
   };
   for (const OffloadHeader& header : invalid_headers) {
