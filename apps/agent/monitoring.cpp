@@ -109,6 +109,7 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   visit_reasons<IngressDrop>(
       [&](IngressDrop reason) { add_drops(to_string(reason), core.get_counters().drops[reason]); });
   add_drops("no_border", sum_host_counters(core, &HostCounters::unroutable_packets));
+  add_drops("overload", components.tunnel.get_counters().expired_count);
   add_drops("send_error", components.tunnel.get_counters().send_error_count +
                               components.send_workers.get_error_count());
   const DeviceCounters devices = components.devices.get_counters();

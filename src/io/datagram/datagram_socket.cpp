@@ -145,11 +145,14 @@ DatagramSocket::DatagramSocket(FileDescriptor descriptor, const DatagramSocketOp
 }
 
 std::span<const Datagram> DatagramSocket::receive_datagrams() {
+  if (backlog_timer_.has_expired()) {
+    counters_.expired_count += discard_queued();
+  }
   received_.clear();
   const std::span messages(receive_batch_.messages);
   const auto message_count = static_cast<std::size_t>(
       std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr)));
-  has_backlog_ = message_count == messages.size();
+  backlog_timer_.record_batch(message_count == messages.size());
   for (mmsghdr& message : messages.first(message_count)) {
     split_message(message);
   }
@@ -179,6 +182,7 @@ std::size_t DatagramSocket::discard_queued() {
   while (discarded_count < max_count && recv(get_descriptor(), nullptr, 0, 0) >= 0) {
     ++discarded_count;
   }
+  backlog_timer_.record_batch(false);
   return discarded_count;
 }
 

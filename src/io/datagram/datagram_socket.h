@@ -12,6 +12,7 @@
 #include "base/address.h"
 #include "base/random.h"
 #include "base/result.h"
+#include "io/backlog_timer.h"
 #include "io/file_descriptor.h"
 #include "protocol/bundler.h"
 
@@ -35,6 +36,8 @@ struct DatagramSocketOptions {
 
 struct DatagramCounters {
   std::uint64_t received_count = 0;
+  /// Received datagrams that were discarded because their queue had a backlog for too long.
+  std::uint64_t expired_count = 0;
   std::uint64_t sent_count = 0;
   /// Datagrams that the kernel refused, for example for a full buffer or a missing route.
   std::uint64_t send_error_count = 0;
@@ -50,11 +53,12 @@ class DatagramSocket final : public DatagramSink {
                                                        DatagramSocketOptions options);
 
   /// Returns a batch of queued datagrams, with one system call. The caller may
-  /// modify their bytes, which stay valid until the next call.
+  /// modify their bytes, which stay valid until the next call. A queue that has not been empty for
+  /// BacklogTimer::kMaxBacklogDuration is discarded first.
   std::span<const Datagram> receive_datagrams();
 
   /// Returns whether the last receive_datagrams filled its batch, so that more may be queued.
-  bool has_backlog() const { return has_backlog_; }
+  bool has_backlog() const { return backlog_timer_.has_backlog(); }
 
   /// Drops the datagrams that are queued for reception and returns their number.
   std::size_t discard_queued();
@@ -97,7 +101,7 @@ class DatagramSocket final : public DatagramSink {
   MessageBatch receive_batch_;
   MessageBatch send_batch_;
   std::vector<Datagram> received_;
-  bool has_backlog_ = false;
+  BacklogTimer backlog_timer_;
   boost::unordered_flat_map<Ipv4Address, std::size_t> bundle_limits_;
   Random loss_random_;
   DatagramCounters counters_;

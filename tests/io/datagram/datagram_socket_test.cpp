@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
+#include <thread>
+
 namespace blocknat {
 namespace {
 
@@ -43,6 +45,22 @@ Payloads receive_payloads(DatagramSocket& receiver, std::size_t expected_count) 
     }
   }
   return payloads;
+}
+
+TEST(DatagramSocketTest, DiscardsAQueueWhoseBacklogHasExpired) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket();
+  const std::size_t batch_size = DatagramSocketOptions{}.receive_batch_size;
+  const Payloads payloads = make_payloads(std::vector<std::size_t>(3 * batch_size, 8));
+  send_payloads(*sender, receiver->get_local_endpoint(), payloads);
+  ASSERT_EQ(receive_payloads(*receiver, batch_size).size(), batch_size);
+
+  std::this_thread::sleep_for(BacklogTimer::kMaxBacklogDuration + 1ms);
+
+  EXPECT_TRUE(receiver->receive_datagrams().empty());
+  EXPECT_EQ(receiver->get_counters().expired_count, 2 * batch_size);
+  send_payloads(*sender, receiver->get_local_endpoint(), make_payloads({9}));
+  EXPECT_EQ(receive_payloads(*receiver, 1), make_payloads({9}));
 }
 
 class DatagramOffloadTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
