@@ -81,6 +81,29 @@ TEST(CheckerTest, ReportsFlowThatStopsGettingReplies) {
   EXPECT_THAT(run_and_list_failures(network), ElementsAre("violations.broken_flows is 1"));
 }
 
+TEST(CheckerTest, WorkerThatFellBehindStillWaitsForItsLastReplies) {
+  TestNetwork network(kTraffic);
+  network.inbound_filter = [&](Delivery&) {
+    network.current_time = network.current_time == 1s ? 60s : network.current_time;
+    return true;
+  };
+  const TrafficStatistics& statistics = network.run_scenario();
+  EXPECT_GT(statistics.classes[0].setup_us.maximum, 50'000'000);
+  EXPECT_EQ(statistics.classes[0].counts.failed, 0);
+  EXPECT_THAT(statistics.violations.examples, IsEmpty());
+}
+
+TEST(CheckerTest, SummaryDescribesARareViolationAmongFrequentOnes) {
+  RunResults results;
+  for (int worker_index = 0; worker_index < 100; ++worker_index) {
+    results.traffic.violations.add_example(&ViolationCounts::broken_flows, 1, "frequent");
+  }
+  results.traffic.violations.add_example(&ViolationCounts::misdelivered, 2, "rare");
+  const std::string summary = format_summary(make_test_plan("traffic: []"), results);
+  EXPECT_THAT(summary, HasSubstr("misdelivered 2 ms after the start of traffic: rare"));
+  EXPECT_LT(std::ranges::count(summary, '\n'), 20);
+}
+
 TEST(CheckerTest, MeasuresReplyGapAndFailsAboveTwoSeconds) {
   for (const Duration outage : {1500ms, 2500ms}) {
     TestNetwork network(kTraffic);
@@ -163,6 +186,19 @@ TEST_F(BindingCheckerTest, FlowWhoseResetWasLostIsLiveUntilItsPlannedClose) {
     packet.source = {get_public_address(0), static_cast<std::uint16_t>(2048 + takeover_tick)};
     checker.check_packet(packet, 100);
     send_packet(1, takeover_tick, kSyn, packet.source);
+  }
+  EXPECT_EQ(violations, (ViolationCounts{.double_bound = 1, .early_reuse = 1}));
+}
+
+TEST_F(BindingCheckerTest, OvertakenFinIsAViolationOnlyInsideItsOwnReuseDelay) {
+  Packet delayed_fin = make_outbound_packet(plan, {0, 0, 5000, Protocol::Tcp}, 100);
+  delayed_fin.tcp_flags = kFin;
+  for (const Tick arrival_tick : {2101, 2099}) {
+    EXPECT_EQ(violations, ViolationCounts{});
+    delayed_fin.source = {get_public_address(0), static_cast<std::uint16_t>(arrival_tick)};
+    send_packet(1, arrival_tick, kSyn, delayed_fin.source);
+    checker.check_packet(delayed_fin, arrival_tick);
+    send_packet(1, arrival_tick, kAck, delayed_fin.source);
   }
   EXPECT_EQ(violations, (ViolationCounts{.double_bound = 1, .early_reuse = 1}));
 }

@@ -50,10 +50,12 @@ enum class NoticeType : std::uint8_t {
   /// `error` says what failed.
   Failure,
   Progress,
+  /// `error` describes a violation, so that the log has it even if the run does not finish.
+  Violation,
   /// The answer to SendResults, with `statistics` and `usage`.
   Results
 };
-BOOST_DESCRIBE_ENUM(NoticeType, Hello, Done, Failure, Progress, Results)
+BOOST_DESCRIBE_ENUM(NoticeType, Hello, Done, Failure, Progress, Violation, Results)
 
 struct Notice {
   NoticeType type = NoticeType::Done;

@@ -1,5 +1,7 @@
 #include "sim/standin/report/report.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/json.hpp>
 #include <cmath>
 
@@ -9,7 +11,7 @@ namespace {
 namespace json = boost::json;
 using Failures = std::vector<std::string>;
 
-constexpr std::size_t kMaxExampleCount = 20;
+constexpr std::size_t kMaxExamplesPerKind = 10;
 
 double divide_or_zero(double dividend, double divisor) {
   return divisor > 0 ? dividend / divisor : 0;
@@ -34,7 +36,11 @@ ConnectionCounts sum_counts(const Progress& progress) {
 ViolationLog collect_violations(const RunResults& results) {
   ViolationLog violations = results.tables.violations;
   merge_statistics(violations, results.traffic.violations);
-  violations.examples.resize(std::min(violations.examples.size(), kMaxExampleCount));
+  // An example starts with its kind. A frequent kind must not displace a rare one.
+  std::map<std::string, std::size_t> count_by_kind;
+  std::erase_if(violations.examples, [&](const std::string& example) {
+    return ++count_by_kind[example.substr(0, example.find(' '))] > kMaxExamplesPerKind;
+  });
   return violations;
 }
 
@@ -273,16 +279,19 @@ std::string format_summary(const Plan& plan, const RunResults& results) {
 
 std::string format_progress(const TimelineSample& previous, const TimelineSample& current) {
   const ConnectionCounts counts = sum_counts(current.progress);
-  std::uint64_t violation_count = 0;
-  visit_members<ViolationCounts>(
-      [&](auto member) { violation_count += current.progress.violations.*member.pointer; });
+  std::vector<std::string> violations;
+  visit_members<ViolationCounts>([&](auto member) {
+    if (const std::uint64_t count = current.progress.violations.*member.pointer; count != 0) {
+      violations.push_back(fmt::format("{}:{}", member.name, count));
+    }
+  });
   return fmt::format(
       "{:6.1f}s {:8.0f} connections/s  live={} leases={} refused={} failed={} violations={}",
       to_seconds(current.time),
       divide_or_zero(counts.established - sum_counts(previous.progress).established,
                      to_seconds(current.time - previous.time)),
       current.progress.live_connections, current.lease_count, counts.refused, counts.failed,
-      violation_count);
+      violations.empty() ? "0" : fmt::to_string(fmt::join(violations, ",")));
 }
 
 }  // namespace blocknat::sim

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/describe/enum_to_string.hpp>
 
 #include "sim/standin/scenario/sampling.h"
 #include "sim/standin/traffic/address_plan.h"
@@ -117,6 +118,13 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
   const bool is_new = binding->expiry_tick == 0;
   const bool is_same_socket = binding->vm == tag.vm && binding->private_port == tag.private_port;
   if (is_new || !is_same_socket || static_cast<std::int32_t>(tag.serial - binding->serial) > 0) {
+    Binding successor{
+        .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
+    update_binding(successor, packet);
+    if (successor.expiry_tick <= current_tick + clock_tolerance_) {
+      ++statistics_.events.expired_packets;
+      return true;
+    }
     if (!is_new && !is_same_socket) {
       check_takeover(*binding, packet, current_tick);
     }
@@ -125,10 +133,8 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
       ++statistics_.events.time_wait_conflicts;
       return false;
     }
-    *binding = {
-        .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
-  }
-  if (binding->serial == tag.serial && !is_closed(*binding)) {
+    *binding = successor;
+  } else if (binding->serial == tag.serial && !is_closed(*binding)) {
     update_binding(*binding, packet);
   }
   return true;
@@ -168,9 +174,12 @@ void BindingChecker::check_takeover(const Binding& previous, const Packet& packe
                             ? previous.send_tick
                             : previous.earliest_end_tick;
   const auto describe = [&] {
-    return fmt::format("{} took the tuple of vm={} port={} state={}, which last sent at {} ms",
-                       describe_packet(packet), previous.vm, previous.private_port,
-                       static_cast<int>(previous.state), previous.send_tick);
+    return fmt::format(
+        "{}, sent from host={} at {} ms, took the tuple of host={} vm={} port={} serial={} "
+        "state={}, which last sent at {} ms and ends at {} ms or later",
+        describe_packet(packet), plan_.vms[packet.tag.vm].host, packet.tag.observation,
+        plan_.vms[previous.vm].host, previous.vm, previous.private_port, previous.serial,
+        boost::describe::enum_to_string(previous.state, ""), previous.send_tick, end_tick);
   };
   if (latest_tick < end_tick && !may_be_aborted) {
     statistics_.violations.add_violation(&ViolationCounts::double_bound, current_tick, describe);
@@ -191,8 +200,9 @@ void BindingChecker::check_block_use(const Packet& packet, Tick current_tick) {
   const std::uint32_t host = plan_.vms[packet.tag.vm].host;
   if (use.host != host && current_tick + clock_tolerance_ < use.release_tick) {
     statistics_.violations.add_violation(&ViolationCounts::early_reuse, current_tick, [&] {
-      return fmt::format("host={} sent {} from a block that host={} must hold until {} ms", host,
-                         describe_packet(packet), use.host, use.release_tick);
+      return fmt::format(
+          "{}, sent from host={} at {} ms, uses a block that host={} must hold until {} ms",
+          describe_packet(packet), host, packet.tag.observation, use.host, use.release_tick);
     });
   }
   use = {host, packet.tag.observation + get_timeouts(packet.tag.vm).reuse_delay};

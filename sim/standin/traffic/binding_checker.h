@@ -17,7 +17,9 @@ double estimate_binding_count(const Plan& plan);
 /// the servers' TIME_WAIT state.
 ///
 /// An interval runs from the time at which the old flow's VM sent a packet to the time at which a
-/// server received the new flow's. Queueing therefore never causes a false violation.
+/// server received the new flow's. A packet that arrives after its own flow's end and reuse delay
+/// may have been overtaken by the tuple's next flow, so it takes over nothing. Queueing therefore
+/// never causes a false violation.
 class BindingChecker {
  public:
   /// `clock_tolerance` bounds the difference between any two processes' clocks.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/describe/enum.hpp>
 #include <cstdint>
 
 #include "base/hash.h"
@@ -9,6 +10,7 @@
 namespace blocknat::sim {
 
 enum class BindingState : std::uint8_t { Opening, Established, Closed, TimeWait };
+BOOST_DESCRIBE_ENUM(BindingState, Opening, Established, Closed, TimeWait)
 
 /// The flow that last used a (public address, port, protocol, server) tuple.
 struct alignas(32) Binding {

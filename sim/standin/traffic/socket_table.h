@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/describe/enum.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -29,6 +30,7 @@ enum class SocketState : std::uint8_t {
   /// The server closed first; the VM awaits the acknowledgment of its own FIN.
   LastAck
 };
+BOOST_DESCRIBE_ENUM(SocketState, Free, Opening, AwaitingReply, Idle, FinWait, LastAck)
 
 /// One connection of a VM, in one cache line.
 struct alignas(64) Socket {

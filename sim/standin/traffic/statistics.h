@@ -101,6 +101,8 @@ struct EventCounts {
   /// Resets and ICMP errors that the NAT sent to servers.
   std::uint64_t server_rejections = 0;
   std::uint64_t time_wait_conflicts = 0;
+  /// Packets that reached a server after the end of their flow and its reuse delay.
+  std::uint64_t expired_packets = 0;
   /// Inbound packets that the router dropped because no border was up.
   std::uint64_t unroutable_packets = 0;
   /// Flows that did not fit a table of the simulator. Any such flow fails the run.
@@ -109,7 +111,7 @@ struct EventCounts {
 BOOST_DESCRIBE_STRUCT(EventCounts, (),
                       (vm_packets, probe_replies, probe_replies_lost, retransmissions,
                        stale_replies, late_replies_sent, unsolicited_sent, server_rejections,
-                       time_wait_conflicts, unroutable_packets, table_overflows))
+                       time_wait_conflicts, expired_packets, unroutable_packets, table_overflows))
 
 /// Packets that the router exchanged with one border.
 struct BorderCounts {

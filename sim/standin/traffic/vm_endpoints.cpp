@@ -102,7 +102,9 @@ bool VmEndpoints::select_running_vm(Arrival& arrival) const {
 }
 
 void VmEndpoints::finish_connections(Duration current_time) {
-  if (current_time >= plan_.get_end_time() + get_drain_timeout(plan_.scenario)) {
+  // An overloaded worker opens its last connections long after the end of the run.
+  drain_deadline_ = std::min(drain_deadline_, current_time + get_drain_timeout(plan_.scenario));
+  if (current_time >= drain_deadline_) {
     stack_.expire_pending_connections();
     probes_.expire_open_gaps(current_tick_);
   }

@@ -54,11 +54,13 @@ class VmEndpoints : private PacketSink {
   /// The latest started replacement of each initial VM.
   std::vector<std::uint32_t> current_vms_;
   Tick current_tick_ = 0;
+  Duration drain_deadline_ = Duration::max();
   bool is_measuring_ = false;
   bool is_finished_ = false;
 };
 
-/// Returns how long after the end of the run a connection may still await its reply.
+/// Returns how long connections may still await replies once the run has ended and the last one
+/// has been opened.
 Duration get_drain_timeout(const Scenario& scenario);
 
 }  // namespace blocknat::sim

@@ -79,7 +79,7 @@ class VmStack {
   void handle_timer(Socket& socket);
   bool apply_vm_faults(Socket& socket);
   void sweep_stopped_vms();
-  void expire_connection(Socket& socket);
+  void expire_connection(Socket& socket, std::string_view reason);
   void break_connection(Socket& socket, std::string_view reason);
 
   const Plan& plan_;

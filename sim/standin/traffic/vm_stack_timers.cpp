@@ -1,4 +1,6 @@
 // The part of VmStack that handles timeouts and stopped VMs.
+#include <boost/describe/enum_to_string.hpp>
+
 #include "sim/standin/traffic/address_plan.h"
 #include "sim/standin/traffic/socket_states.h"
 #include "sim/standin/traffic/vm_stack.h"
@@ -47,7 +49,7 @@ void VmStack::handle_timer(Socket& socket) {
       ++statistics_.events.retransmissions;
       transmit_message(socket);
     } else {
-      expire_connection(socket);
+      expire_connection(socket, "retransmissions got no reply");
     }
   } else if (current_time_ >= plan_.get_end_time()) {
     return;  // No exchange starts after the end of the run.
@@ -109,18 +111,18 @@ void VmStack::expire_pending_connections() {
   for (std::size_t slot = 0; slot < sockets_.get_capacity() && pending_count_ > 0; ++slot) {
     Socket& socket = sockets_.get_socket(slot);
     if (is_pending(socket.state) && !apply_vm_faults(socket)) {
-      expire_connection(socket);
+      expire_connection(socket, "no reply until the end of the run");
     }
   }
 }
 
-void VmStack::expire_connection(Socket& socket) {
+void VmStack::expire_connection(Socket& socket, std::string_view reason) {
   if (socket.state == SocketState::Opening) {
     count_outcome(socket,
                   socket.is_ignored ? &ConnectionCounts::unanswered : &ConnectionCounts::failed);
     set_state(socket, SocketState::Free);
   } else {
-    break_connection(socket, "retransmissions got no reply");
+    break_connection(socket, reason);
   }
 }
 
@@ -130,11 +132,13 @@ void VmStack::break_connection(Socket& socket, std::string_view reason) {
       !plan_.is_flow_exempt(socket.key.vm, socket.public_endpoint >> 16,
                             to_ticks(socket.start_time), current_tick_)) {
     statistics_.violations.add_violation(&ViolationCounts::broken_flows, current_tick_, [&] {
-      return fmt::format("{}: class={} host={} public_endpoint={} age={}ms state={} {}", reason,
-                         get_class(socket).name, plan_.vms[socket.key.vm].host,
-                         to_string(unpack_public_endpoint(socket.public_endpoint)),
-                         to_milliseconds(current_time_ - socket.start_time),
-                         static_cast<int>(socket.state), describe_packet(make_packet(socket, 0)));
+      return fmt::format(
+          "{}: class={} host={} public_endpoint={} age={}ms state={} retransmissions={} {}", reason,
+          get_class(socket).name, plan_.vms[socket.key.vm].host,
+          to_string(unpack_public_endpoint(socket.public_endpoint)),
+          to_milliseconds(current_time_ - socket.start_time),
+          boost::describe::enum_to_string(socket.state, ""), socket.retransmission_count,
+          describe_packet(make_packet(socket, 0)));
     });
   }
   set_state(socket, SocketState::Free);

@@ -53,6 +53,9 @@ void ParticipantGroup::handle_notice(Session& session, Notice notice) {
     case NoticeType::Progress:
       member.progress = std::move(notice.progress);
       break;
+    case NoticeType::Violation:
+      fmt::print(stderr, "violation: {}\n", notice.error);
+      break;
     case NoticeType::Results:
       member.results = std::move(notice);
   }

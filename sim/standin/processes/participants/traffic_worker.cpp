@@ -80,6 +80,10 @@ void TrafficWorker::send_progress() {
                      statistics_.warmup_classes[index].counts);
   }
   send_notice({.type = NoticeType::Progress, .progress = progress});
+  const std::vector<std::string>& examples = statistics_.violations.examples;
+  for (; sent_example_count_ < examples.size(); ++sent_example_count_) {
+    send_notice({.type = NoticeType::Violation, .error = examples[sent_example_count_]});
+  }
 }
 
 void TrafficWorker::wait_for_work(MonotonicTime step_start_time, Duration timeout) {

@@ -35,6 +35,7 @@ class TrafficWorker : public Participant, protected PacketSink {
   MonotonicTime last_drain_time_;
   MonotonicTime next_poll_time_;
   Duration next_progress_time_{};
+  std::size_t sent_example_count_ = 0;
   /// Packets sent since the event loop was last polled.
   std::uint64_t recent_packet_count_ = 0;
   bool is_paced_ = false;
