@@ -12,6 +12,9 @@
 namespace blocknat::agent {
 namespace {
 
+/// Below AgentCore::kMinStallDuration, because timers wait meanwhile.
+constexpr Duration kMaxTunnelReadDuration = 20ms;
+
 /// `inherited_descriptor` is -1 if there is none.
 Result<std::unique_ptr<DatagramSocket>> open_socket(const DatagramSocketOptions& options,
                                                     int inherited_descriptor) {
@@ -201,7 +204,7 @@ void AgentDaemon::receive_batch(void (AgentDaemon::*receive_readable)()) {
     (this->*receive_readable)();
     return;
   }
-  if (link_pacer_.is_busy() && !link_socket_->has_backlog() && !tunnel_socket_->has_backlog()) {
+  if (link_pacer_.is_busy() && !has_backlog()) {
     std::this_thread::sleep_until(link_pacer_.get_next_batch_time());
   }
   link_pacer_.record_batch(
@@ -216,14 +219,28 @@ void AgentDaemon::receive_batch(void (AgentDaemon::*receive_readable)()) {
 }
 
 void AgentDaemon::receive_tunnel_datagrams() {
-  offload_expander_.expand_datagrams(tunnel_socket_->receive_datagrams(),
-                                     [this](std::span<const Datagram> expanded) {
-                                       call_core(&AgentCore::handle_tunnel_datagrams, expanded);
-                                     });
+  // All replies share this socket, while requests have a queue per VM. Replies therefore get more
+  // time than all other work together, and overload builds up in the queues of its senders.
+  const MonotonicTime start_time = get_monotonic_time();
+  const MonotonicTime deadline =
+      start_time + std::min(2 * (start_time - last_tunnel_read_time_), kMaxTunnelReadDuration);
+  do {
+    offload_expander_.expand_datagrams(tunnel_socket_->receive_datagrams(),
+                                       [this](std::span<const Datagram> expanded) {
+                                         call_core(&AgentCore::handle_tunnel_datagrams, expanded);
+                                       });
+    last_tunnel_read_time_ = get_monotonic_time();
+  } while (tunnel_socket_->has_backlog() && last_tunnel_read_time_ < deadline);
+  core_->record_backlog(has_backlog());
 }
 
 void AgentDaemon::receive_link_datagrams() {
   call_core(&AgentCore::handle_link_datagrams, link_socket_->receive_datagrams());
+  core_->record_backlog(has_backlog());
+}
+
+bool AgentDaemon::has_backlog() const {
+  return tunnel_socket_->has_backlog() || (link_socket_ && link_socket_->has_backlog());
 }
 
 void AgentDaemon::send_report(HostIndex host_index, const proto::AgentReport& report) {

@@ -51,6 +51,7 @@ class AgentDaemon final : private AgentEnvironment {
   void receive_batch(void (AgentDaemon::*receive_readable)());
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
+  bool has_backlog() const;
   /// Invokes `handler` on the core with `arguments` and the current time, then arms the timer.
   template <typename Handler, typename... Arguments>
   void call_core(Handler handler, const Arguments&... arguments);
@@ -85,6 +86,7 @@ class AgentDaemon final : private AgentEnvironment {
   /// Null without stand-in VMs.
   std::unique_ptr<DatagramSocket> link_socket_;
   BatchPacer link_pacer_;
+  MonotonicTime last_tunnel_read_time_;
   FastPathLoader fast_path_loader_;
   DeviceManager devices_;
   fastpath::OffloadExpander offload_expander_;

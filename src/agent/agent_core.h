@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/host_agent.h"
+#include "agent/load_shedder.h"
 
 namespace blocknat::agent {
 
@@ -52,6 +53,9 @@ class AgentCore {
   void handle_link_datagrams(std::span<const Datagram> datagrams, MonotonicTime current_time);
   void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets,
                              MonotonicTime current_time);
+  /// See LoadShedder::record_backlog.
+  void record_backlog(bool has_backlog) { shedder_.record_backlog(has_backlog, last_event_time_); }
+
   /// See nat::Translator::set_offload.
   void set_offload(HostIndex host_index, nat::FlowOffload* offload, MonotonicTime current_time);
 
@@ -116,6 +120,7 @@ class AgentCore {
   Bundler tunnel_;
   BorderMonitor borders_;
   VmPortTable ports_;
+  LoadShedder shedder_;
   std::vector<std::unique_ptr<HostAgent>> hosts_;
   std::vector<HostSlot> host_slots_;
   boost::unordered_flat_map<HostId, HostIndex> host_indexes_;

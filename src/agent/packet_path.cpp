@@ -159,7 +159,9 @@ std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packet
 void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
   const std::span packets =
       identify_senders(std::span(batch_).first(std::exchange(batch_size_, 0)));
-  nat::translate_outbound(packets, current_time);
+  const std::size_t new_flow_count =
+      nat::translate_outbound(packets, current_time, shedder_.get_new_flow_limit());
+  shedder_.record_packets(packets.size(), new_flow_count, current_time);
   for (std::size_t index = 0; index < packets.size(); ++index) {
     if (const nat::Packet& packet = packets[index]; packet.should_forward) {
       hosts_[batch_hosts_[index]]->send_to_border(packet.lease_id, {packet.data, packet.length});
@@ -170,6 +172,7 @@ void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
 void AgentCore::forward_inbound_batch(MonotonicTime current_time) {
   const std::span packets = std::span(batch_).first(std::exchange(batch_size_, 0));
   nat::translate_inbound(packets, current_time);
+  shedder_.record_packets(packets.size(), 0, current_time);
   for (const nat::Packet& packet : packets) {
     if (packet.should_forward) {
       ports_.send_packet(packet.port_handle, {packet.data, packet.length});
