@@ -231,12 +231,23 @@ void AgentDaemon::receive_tunnel_datagrams() {
                                        });
     last_tunnel_read_time_ = get_monotonic_time();
   } while (tunnel_socket_->has_backlog() && last_tunnel_read_time_ < deadline);
-  core_->record_backlog(has_backlog());
+  report_backlog();
 }
 
 void AgentDaemon::receive_link_datagrams() {
   call_core(&AgentCore::handle_link_datagrams, link_socket_->receive_datagrams());
-  core_->record_backlog(has_backlog());
+  report_backlog();
+}
+
+void AgentDaemon::report_backlog() {
+  const MonotonicTime current_time = get_monotonic_time();
+  const std::uint64_t expired_count =
+      tunnel_socket_->get_counters().expired_count +
+      (link_socket_ ? link_socket_->get_counters().expired_count : 0);
+  if (std::exchange(reported_expired_count_, expired_count) != expired_count) {
+    core_->get_load_shedder().record_discard(current_time);
+  }
+  core_->get_load_shedder().record_backlog(has_backlog(), current_time);
 }
 
 bool AgentDaemon::has_backlog() const {

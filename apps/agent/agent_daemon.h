@@ -51,6 +51,7 @@ class AgentDaemon final : private AgentEnvironment {
   void receive_batch(void (AgentDaemon::*receive_readable)());
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
+  void report_backlog();
   bool has_backlog() const;
   /// Invokes `handler` on the core with `arguments` and the current time, then arms the timer.
   template <typename Handler, typename... Arguments>
@@ -87,6 +88,7 @@ class AgentDaemon final : private AgentEnvironment {
   std::unique_ptr<DatagramSocket> link_socket_;
   BatchPacer link_pacer_;
   MonotonicTime last_tunnel_read_time_;
+  std::uint64_t reported_expired_count_ = 0;
   FastPathLoader fast_path_loader_;
   DeviceManager devices_;
   fastpath::OffloadExpander offload_expander_;

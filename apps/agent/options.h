@@ -30,7 +30,7 @@ struct AgentOptions {
   /// fast path whose agent saturates a core. See journal/agent-device-path.md.
   std::size_t worker_count = 0;
   /// See BatchPacer.
-  std::string batch_interval = "250us";
+  std::string batch_interval = "400us";
   bool is_check_only = false;
 };
 

@@ -53,8 +53,8 @@ class AgentCore {
   void handle_link_datagrams(std::span<const Datagram> datagrams, MonotonicTime current_time);
   void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets,
                              MonotonicTime current_time);
-  /// See LoadShedder::record_backlog.
-  void record_backlog(bool has_backlog) { shedder_.record_backlog(has_backlog, last_event_time_); }
+  /// The caller reports the state of its receive queues here.
+  LoadShedder& get_load_shedder() { return shedder_; }
 
   /// See nat::Translator::set_offload.
   void set_offload(HostIndex host_index, nat::FlowOffload* offload, MonotonicTime current_time);

@@ -19,11 +19,18 @@ class LoadShedder {
   /// Applies instead for kOverloadMemory after the limit was reached, and keeps the queues short.
   static constexpr Duration kOverloadGracePeriod = 10ms;
   static constexpr Duration kOverloadMemory = 2s;
+  static constexpr Duration kDiscardMemory = 100ms;
   static constexpr std::size_t kPacketsPerFlow = 64;
   static constexpr std::size_t kBurstFlowCount = 1024;
 
+  /// A queue that was discarded for its length counts as a backlog for kDiscardMemory.
+  void record_discard(MonotonicTime current_time) {
+    discard_end_time_ = current_time + kDiscardMemory;
+  }
+
   /// `has_backlog` says whether packets remain queued after a batch.
   void record_backlog(bool has_backlog, MonotonicTime current_time) {
+    has_backlog |= current_time < discard_end_time_;
     backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, current_time) : kNoDeadline;
     const Duration grace_period =
         current_time < overload_end_time_ ? kOverloadGracePeriod : kInitialGracePeriod;
@@ -54,6 +61,7 @@ class LoadShedder {
 
   MonotonicTime backlog_start_time_ = kNoDeadline;
   MonotonicTime overload_end_time_ = MonotonicTime::min();
+  MonotonicTime discard_end_time_ = MonotonicTime::min();
   bool is_limiting_ = false;
   /// In packets.
   std::size_t credit_ = kMaxCredit;

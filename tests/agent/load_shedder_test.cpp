@@ -32,6 +32,13 @@ TEST_F(LoadShedderTest, RefusesOnlyWhenTheBacklogOutlastsTheGracePeriod) {
   EXPECT_NEAR(offer_batches(1s, 64, 16), 15.0 / 16, 0.01);
 }
 
+TEST_F(LoadShedderTest, DiscardingAQueueDoesNotEndItsBacklog) {
+  EXPECT_EQ(offer_batches(900ms, 64, 16), 0);
+  shedder.record_discard(current_time);
+  shedder.record_backlog(false, current_time);
+  EXPECT_GT(offer_batches(500ms, 64, 16), 0.5);
+}
+
 TEST_F(LoadShedderTest, RefusesNothingBesideABulkTransfer) {
   EXPECT_EQ(offer_batches(5s, 1024, 16), 0);
 }

@@ -1,10 +1,12 @@
 #include "io/datagram/datagram_socket.h"
 
+#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 
 #include "io/link_faults.h"
 #include "io/socket.h"
@@ -83,6 +85,15 @@ std::size_t get_segment_size(const mmsghdr& message) {
   return segment_size > 0 ? static_cast<std::size_t>(segment_size) : message.msg_len;
 }
 
+/// Returns the buffer space that the kernel charges for the queued datagrams.
+std::size_t query_queued_charge(int descriptor) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  return getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size) == 0
+             ? values[SK_MEMINFO_RMEM_ALLOC]
+             : std::numeric_limits<std::size_t>::max();
+}
+
 }  // namespace
 
 DatagramSocket::MessageBatch::MessageBatch(std::size_t capacity)
@@ -152,12 +163,24 @@ std::span<const Datagram> DatagramSocket::receive_datagrams() {
   const std::span messages(receive_batch_.messages);
   const auto message_count = static_cast<std::size_t>(
       std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr)));
-  backlog_timer_.record_batch(message_count == messages.size());
+  update_backlog_timer(messages.first(message_count));
   for (mmsghdr& message : messages.first(message_count)) {
     split_message(message);
   }
   counters_.received_count += received_.size();
   return received_;
+}
+
+void DatagramSocket::update_backlog_timer(std::span<const mmsghdr> messages) {
+  const bool is_full_batch = messages.size() == options_.receive_batch_size;
+  for (const mmsghdr& message : messages) {
+    timed_charge_ -= std::min(timed_charge_, message.msg_len + kMinDatagramCharge);
+  }
+  if (is_full_batch && (!has_backlog() || timed_charge_ == 0)) {
+    backlog_timer_.record_batch(false);
+    timed_charge_ = query_queued_charge(get_descriptor());
+  }
+  backlog_timer_.record_batch(is_full_batch);
 }
 
 void DatagramSocket::split_message(mmsghdr& message) {

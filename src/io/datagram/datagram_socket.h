@@ -87,6 +87,9 @@ class DatagramSocket final : public DatagramSink {
   };
 
   DatagramSocket(FileDescriptor descriptor, const DatagramSocketOptions& options);
+  /// Restarts the timer when everything that was queued at its start has been read, so that a short
+  /// queue does not expire even if it is never empty.
+  void update_backlog_timer(std::span<const mmsghdr> messages);
   /// Appends the datagrams of a received message to `received_`.
   void split_message(mmsghdr& message);
   void send_messages(std::span<mmsghdr> messages);
@@ -102,6 +105,8 @@ class DatagramSocket final : public DatagramSink {
   MessageBatch send_batch_;
   std::vector<Datagram> received_;
   BacklogTimer backlog_timer_;
+  /// An upper bound of the buffer space of the unread datagrams that are older than the timer.
+  std::size_t timed_charge_ = 0;
   boost::unordered_flat_map<Ipv4Address, std::size_t> bundle_limits_;
   Random loss_random_;
   DatagramCounters counters_;

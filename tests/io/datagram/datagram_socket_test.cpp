@@ -63,6 +63,28 @@ TEST(DatagramSocketTest, DiscardsAQueueWhoseBacklogHasExpired) {
   EXPECT_EQ(receive_payloads(*receiver, 1), make_payloads({9}));
 }
 
+TEST(DatagramSocketTest, KeepsAShortQueueThatIsNeverEmpty) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket();
+  const Payloads batch =
+      make_payloads(std::vector<std::size_t>(DatagramSocketOptions{}.receive_batch_size, 8));
+  send_payloads(*sender, receiver->get_local_endpoint(), batch);
+
+  const MonotonicTime end_time = get_monotonic_time() + 2 * BacklogTimer::kMaxBacklogDuration;
+  for (MonotonicTime start_time; start_time < end_time;) {
+    start_time = get_monotonic_time();
+    for (int round = 0; round < 32; ++round) {
+      send_payloads(*sender, receiver->get_local_endpoint(), batch);
+      receiver->receive_datagrams();
+    }
+    if (get_monotonic_time() - start_time > BacklogTimer::kMaxBacklogDuration / 2) {
+      GTEST_SKIP() << "the test process stalled, so the queue may expire";
+    }
+    ASSERT_TRUE(receiver->has_backlog());
+    ASSERT_EQ(receiver->get_counters().expired_count, 0);
+  }
+}
+
 class DatagramOffloadTest : public testing::TestWithParam<std::tuple<bool, bool>> {};
 
 TEST_P(DatagramOffloadTest, PreservesBoundariesAndOrder) {
