@@ -26,6 +26,17 @@ void add_machine_options(CLI::App& command, RunOptions& options) {
       ->allow_extra_args(false)
       ->needs(credentials, index)
       ->excludes(command.get_option("--pin-cpus"));
+  CLI::Option* rack_network =
+      group
+          .add_option(
+              "--rack-network", options.rack_network,
+              "An unused /16 that simulated switches route between the machines, in bundles")
+          ->needs("--machines");
+  group
+      .add_option("--switch-interval", options.switch_interval,
+                  "Minimum time between the bundles of a busy switch")
+      ->capture_default_str()
+      ->needs(rack_network);
 }
 
 void add_run_options(CLI::App& command, RunOptions& options) {

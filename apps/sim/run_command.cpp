@@ -16,16 +16,38 @@
 namespace blocknat::sim {
 namespace {
 
+Result<Duration> parse_interval(std::string_view option, std::string_view text) {
+  Result<Duration> interval = parse_duration(text);
+  if (!interval || *interval > 20ms) {
+    return make_error("{}={} is not a duration of at most 20ms", option, text);
+  }
+  return interval;
+}
+
+Result<std::uint32_t> parse_rack_network(std::string_view text, const RunSettings& settings) {
+  const Result<Ipv4Address> network = parse_ipv4_address(text.substr(0, text.rfind('/')));
+  if (!network || !text.ends_with(".0.0/16") || *network == Ipv4Address()) {
+    return make_error("--rack-network={} is not a /16 such as 10.200.0.0/16", text);
+  }
+  for (const std::uint32_t address : settings.machine_addresses) {
+    if (address >> 16 == network->get_value() >> 16) {
+      return make_error("--rack-network={} contains {} of --machines", text,
+                        to_string(Ipv4Address(address)));
+    }
+  }
+  return network->get_value();
+}
+
 Result<RunSettings> resolve_settings(const RunOptions& options) {
   RunSettings settings = options.settings;
   BLOCKNAT_ASSIGN_OR_RETURN(text, read_file(settings.scenario_path, 1 << 20));
   settings.scenario_text = text;
-  const Result<Duration> batch_interval = parse_duration(options.batch_interval);
-  if (!batch_interval || *batch_interval > 20ms) {
-    return make_error("--batch-interval={} is not a duration of at most 20ms",
-                      options.batch_interval);
-  }
-  settings.batch_interval_us = to_microseconds(*batch_interval);
+  BLOCKNAT_ASSIGN_OR_RETURN(batch_interval,
+                            parse_interval("--batch-interval", options.batch_interval));
+  settings.batch_interval_us = to_microseconds(batch_interval);
+  BLOCKNAT_ASSIGN_OR_RETURN(switch_interval,
+                            parse_interval("--switch-interval", options.switch_interval));
+  settings.switch_interval_us = to_microseconds(switch_interval);
   settings.requires_pinning = options.pins_cpus.value_or(false);
   if (options.pins_cpus.value_or(true)) {
     settings.pinned_cpus = list_allowed_cpus();
@@ -40,6 +62,10 @@ Result<RunSettings> resolve_settings(const RunOptions& options) {
   if (settings.machine_index >= std::max<std::size_t>(options.machines.size(), 1)) {
     return make_error("--machine-index={} is not below the {} addresses of --machines",
                       settings.machine_index, options.machines.size());
+  }
+  if (!options.rack_network.empty()) {
+    BLOCKNAT_ASSIGN_OR_RETURN(network, parse_rack_network(options.rack_network, settings));
+    settings.rack_network = network;
   }
   return settings;
 }

@@ -1,3 +1,3 @@
 blocknat_add_library(standin_processes SUBDIRECTORIES coordinator participants
                      DEPENDS blocknat_standin_report blocknat_api_client
-                     blocknat_datagram blocknat_io blocknat_launcher blocknat_pki)
+                     blocknat_datagram blocknat_device blocknat_io blocknat_launcher blocknat_pki)

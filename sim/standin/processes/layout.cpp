@@ -20,6 +20,7 @@ constexpr std::uint16_t kFirstInternetWorkerPort = 7500;
 constexpr std::uint16_t kFirstVmWorkerPort = 7750;
 constexpr std::uint16_t kFirstAgentPort = 10000;
 constexpr std::size_t kMaxAgentsPerMachine = 2000;
+constexpr std::size_t kMaxRackCount = 65536 / kRackAddressCount;
 
 /// Gives each host that a fault names its own process, and groups the others.
 void add_agents(const RunSettings& settings, const Plan& plan, Layout& layout) {
@@ -164,6 +165,35 @@ Status assign_machines(const RunSettings& settings, Layout& layout) {
   return {};
 }
 
+/// Moves every daemon and worker from its machine's address to one of its own in the machine's /24.
+Status assign_rack_addresses(const RunSettings& settings, Layout& layout) {
+  const std::vector<std::uint32_t>& machines = settings.machine_addresses;
+  std::vector<std::uint32_t> address_counts(machines.size());
+  const auto replace_address = [&](Ipv4Address& address) {
+    const std::uint32_t machine =
+        std::ranges::find(machines, address.get_value()) - machines.begin();
+    address = Ipv4Address(settings.rack_network + machine * kRackAddressCount +
+                          ++address_counts[machine]);
+    if (machine == settings.machine_index) {
+      layout.local_rack_addresses.push_back(address);
+    }
+  };
+  for (auto* nodes : {&layout.controllers, &layout.borders, &layout.agents}) {
+    std::ranges::for_each(*nodes, replace_address, &NodeSpec::address);
+  }
+  for (auto* workers : {&layout.vm_workers, &layout.internet_workers}) {
+    for (WorkerSpec& worker : *workers) {
+      replace_address(worker.endpoint.address);
+    }
+  }
+  const std::uint32_t max_count = std::ranges::max(address_counts);
+  if (machines.size() > kMaxRackCount || max_count > kRackAddressCount - 2) {
+    return make_error("--rack-network has room for {} machines of {} processes, not {} of {}",
+                      kMaxRackCount, kRackAddressCount - 2, machines.size(), max_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
@@ -178,6 +208,9 @@ Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
     BLOCKNAT_RETURN_IF_ERROR(assign_cpus(settings, plan, layout));
   } else {
     BLOCKNAT_RETURN_IF_ERROR(assign_machines(settings, layout));
+  }
+  if (settings.rack_network != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(assign_rack_addresses(settings, layout));
   }
   return layout;
 }

@@ -11,6 +11,9 @@
 
 namespace blocknat::sim {
 
+/// Behind rack switches, machine N has the Nth /24 of RunSettings::rack_network.
+inline constexpr std::uint32_t kRackAddressCount = 256;
+
 /// The inputs of a run. The launcher writes them to a file, from which each of its child
 /// processes derives the same plan and layout.
 struct RunSettings {
@@ -34,6 +37,10 @@ struct RunSettings {
   std::vector<std::uint32_t> machine_addresses;
   std::uint32_t machine_index = 0;
   std::uint32_t loopback_network = 0;
+  /// The first address of the /16 that rack switches route between the machines. 0: no switches.
+  std::uint32_t rack_network = 0;
+  /// The minimum time between the bundles that a busy rack switch sends to one machine.
+  std::uint32_t switch_interval_us = 1000;
   std::string work_directory;
   std::string credentials_directory;
 };
@@ -41,7 +48,8 @@ BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,
                        internet_worker_count, batch_interval_us, pinned_cpus, requires_pinning,
                        agent_arguments, border_arguments, controller_arguments, machine_addresses,
-                       machine_index, loopback_network, work_directory, credentials_directory))
+                       machine_index, loopback_network, rack_network, switch_interval_us,
+                       work_directory, credentials_directory))
 
 struct WorkerSpec {
   Endpoint endpoint;
@@ -61,6 +69,8 @@ struct Layout {
   std::vector<WorkerSpec> internet_workers;
   std::vector<std::uint32_t> agent_by_host;
   std::vector<std::uint32_t> vm_worker_by_host;
+  /// The addresses that this machine's rack switch provides.
+  std::vector<Ipv4Address> local_rack_addresses;
 
   /// With many agent processes nearly every packet needs its own datagram, which costs far more.
   bool has_small_bundles() const { return agents.size() > 64; }

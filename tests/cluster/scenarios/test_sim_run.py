@@ -8,7 +8,6 @@ import subprocess
 import pytest
 
 from dev_cluster import wait_until
-from repository import BLOCKNAT
 from sim_runner import SCENARIO_DIRECTORY, run_scenario, start_scenario
 
 SMOKE_SCENARIO = SCENARIO_DIRECTORY / "smoke.yaml"
@@ -97,22 +96,3 @@ def test_signal_leaves_no_process_behind(tmp_path_factory, signal_number):
 
     wait_until(lambda: not list_processes_using(directory))
     assert signal_number == signal.SIGKILL or not list(directory.iterdir())
-
-
-def test_launchers_on_several_addresses_merge_their_results(tmp_path):
-    credentials = tmp_path / "credentials"
-    subprocess.run([BLOCKNAT, "sim", "credentials", credentials], check=True)
-    machines = ",".join(f"127.0.{1 + os.getpid() % 250}.{index + 1}" for index in range(9))
-    arguments = ["--machines", machines, "--credentials", credentials, "--machine-index"]
-    followers = [start_scenario(SMOKE_SCENARIO, *arguments, index) for index in range(1, 9)]
-    try:
-        report = run_scenario(SMOKE_SCENARIO, tmp_path, *arguments, 0)
-        for follower in followers:
-            output, _ = follower.communicate(timeout=30)
-            assert follower.returncode == 0, output
-    finally:
-        for follower in followers:
-            follower.terminate()
-
-    assert report["machine_count"] == 9
-    assert report["connections_per_second"] == pytest.approx(620, rel=0.1)

@@ -29,6 +29,10 @@ ProcessTree::~ProcessTree() {
 Status ProcessTree::start_processes(const RunContext& context) {
   const auto settings_path = std::filesystem::path(context.settings.work_directory) / "run.json";
   BLOCKNAT_RETURN_IF_ERROR(write_run_settings(context.settings, settings_path));
+  if (context.settings.rack_network != 0) {
+    BLOCKNAT_ASSIGN_OR_RETURN(rack_switch, RackSwitch::start(context));
+    rack_switch_ = std::move(rack_switch);
+  }
   for (const auto& [role, workers] : {std::pair(kVmRole, &context.layout.vm_workers),
                                       std::pair(kInternetRole, &context.layout.internet_workers)}) {
     for (std::size_t index = 0; index < workers->size(); ++index) {

@@ -6,6 +6,7 @@
 
 #include "io/child_process.h"
 #include "io/event_loop.h"
+#include "sim/standin/processes/rack_switch.h"
 #include "sim/standin/processes/run_context.h"
 
 namespace blocknat::sim {
@@ -34,6 +35,8 @@ class ProcessTree {
 
   EventLoop& loop_;
   ExitHandler on_exit_;
+  /// Runs on threads of this process. Null in a run without switches.
+  std::unique_ptr<RackSwitch> rack_switch_;
   std::list<Child> children_;
 };
 

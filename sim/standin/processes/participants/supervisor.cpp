@@ -66,6 +66,10 @@ class Supervisor final : public Participant {
 
   void sample_usage(bool is_measured) override {
     Participant::sample_usage(is_measured);
+    // The parent runs the rack switch. On machine 0 it is the coordinator, which samples itself.
+    if (context_.settings.machine_index != 0) {
+      usage_meter_.sample_process("simulator", getppid(), is_measured);
+    }
     for (const NodeSpec& node : cluster_.get_nodes()) {
       sample_node(node, is_measured);
     }
