@@ -30,16 +30,17 @@ CallTimesByPhase run_phases(Workload& workload, std::size_t flow_count) {
   return call_times;
 }
 
-/// The arguments are the numbers of flows and destinations. Every iteration makes the same calls
-/// on fresh memory. Each call counts with its shortest time, which excludes preemption; the counter
-/// `any_call_us` excludes nothing.
+/// The arguments are the numbers of flows, destinations and gateways. Every iteration makes the
+/// same calls on fresh memory. Each call counts with its shortest time, which excludes preemption;
+/// the counter `any_call_us` excludes nothing.
 void measure_longest_call(benchmark::State& state) {
   std::vector<std::unique_ptr<Workload>> workloads;
   CallTimesByPhase shortest_times;
   Duration longest_time{};
   while (state.KeepRunning()) {
     Workload& workload = *workloads.emplace_back(std::make_unique<Workload>(
-        WorkloadOptions{.destination_count = static_cast<std::uint32_t>(state.range(1)),
+        WorkloadOptions{.gateways_per_host = static_cast<std::uint32_t>(state.range(2)),
+                        .destination_count = static_cast<std::uint32_t>(state.range(1)),
                         .records_call_times = true}));
     for (const auto& [phase, times] : run_phases(workload, state.range(0))) {
       std::vector<Duration>& shortest = shortest_times.try_emplace(phase, times).first->second;
@@ -55,8 +56,7 @@ void measure_longest_call(benchmark::State& state) {
 }
 BENCHMARK(measure_longest_call)
     ->Name("longest_call")
-    ->Args({1'000'000, 10'000})
-    ->Args({1'000'000, 1'000'000})
+    ->ArgsProduct({{1'000'000}, {10'000, 1'000'000}, {1, 16}})
     ->Iterations(3);
 
 }  // namespace

@@ -67,6 +67,7 @@ Workload::Workload(const WorkloadOptions& options)
       vm_distribution_(make_zipf_distribution(options.vms_per_host, 1.0)),
       destination_distribution_(make_zipf_distribution(options.destination_count, 1.1)),
       open_sockets_(kSocketFlagCount) {
+  set_table_shortage_handler([this] { needs_table_region_ = true; });
   TranslatorSink& sink = *this;
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
     Translator& translator = *translators_.emplace_back(
@@ -82,12 +83,20 @@ Workload::Workload(const WorkloadOptions& options)
   }
 }
 
+Workload::~Workload() {
+  set_table_shortage_handler({});
+}
+
 template <typename Function>
 void Workload::time_call(Function function) {
   const auto start_time = std::chrono::steady_clock::now();
   function();
   const Duration call_time = std::chrono::steady_clock::now() - start_time;
   translator_time_ += call_time;
+  // The daemon does this on another thread, so it is not timed.
+  if (std::exchange(needs_table_region_, false)) {
+    add_table_region(prepare_table_region());
+  }
   if (options_.records_call_times) {
     call_times_.push_back(call_time);
   }

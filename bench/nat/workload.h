@@ -43,6 +43,7 @@ struct Segment {
 class Workload : private TranslatorSink {
  public:
   explicit Workload(const WorkloadOptions& options);
+  ~Workload() override;
 
   std::vector<Connection> draw_connections(std::size_t count);
   /// Sends `segment` on each connection, in batches.
@@ -82,6 +83,7 @@ class Workload : private TranslatorSink {
   MonotonicTime current_time_{1s};
   Duration translator_time_{};
   std::vector<Duration> call_times_;
+  bool needs_table_region_ = false;
   std::vector<std::unique_ptr<Translator>> translators_;
   std::uint64_t lease_count_ = 0;
   /// A bit per hash of an open socket, so that no socket is drawn twice.

@@ -35,7 +35,7 @@ void prefetch_buckets(std::span<PacketContext> contexts, MonotonicTime current_t
     prepare_packet<PacketDirection>(context);
   }
   for (const PacketContext& context : contexts) {
-    context.state->flows.get_index(PacketDirection).prefetch_bucket(context.hash);
+    __builtin_prefetch(context.state->flows.get_index(PacketDirection).locate_bucket(context.hash));
   }
 }
 

@@ -10,6 +10,9 @@ namespace blocknat::nat {
 /// Flows and holds expire in batches at this interval, late by up to one interval and never early.
 inline constexpr std::int64_t kTickMs = 256;
 
+/// Between the slices of a long task. It is nonzero so that the caller handles packets first.
+inline constexpr Duration kSliceInterval = 20us;
+
 /// Returns the first tick that begins after `time_ms`.
 constexpr std::int64_t get_tick_after(std::int64_t time_ms) {
   return time_ms / kTickMs + 1;

@@ -16,6 +16,9 @@ namespace {
 constexpr Duration kClosedFlowRetention = 2s;
 /// While a host has at most this many held tuples, closed flows keep their entries throughout.
 constexpr std::uint64_t kMaxRetainedClosedFlows = 1024;
+/// The limit on a host's live flows and held tuples together.
+constexpr std::uint64_t kMaxTuples = 16'000'000;
+static_assert(kMaxTuples < HashIndex::kIndexLimit);
 /// A VM may use this many times the table entries that remain free for its neighbours.
 constexpr std::uint64_t kTableShareFactor = 8;
 constexpr Duration kMaxTimerDelay = (FlowTable::kMaxTimerTicks - 1) * kTickMs * 1ms;
@@ -39,8 +42,7 @@ std::optional<RefusalReason> check_limits(const TranslatorState& state, const Vm
   }
   if (exceeds_table_share(state, vm.live_flow_count, state.counters.live_flow_count,
                           options.max_flows) ||
-      exceeds_table_share(state, vm.tuple_count, state.get_tuple_count(),
-                          std::uint64_t{options.max_flows} + options.max_held_tuples)) {
+      exceeds_table_share(state, vm.tuple_count, state.get_tuple_count(), kMaxTuples)) {
     return RefusalReason::FlowTableFull;
   }
   return std::nullopt;
@@ -246,13 +248,9 @@ void end_withdrawn_flows(TranslatorState& state) {
             [&](const Flow& flow) { return state.get_block_state(flow) == BlockState::Withdrawn; });
 }
 
-void expire_flows(TranslatorState& state, std::int64_t tick) {
-  thread_local std::vector<std::uint32_t> due_indexes;
-  due_indexes.clear();
-  state.flows.collect_due_flows(tick, due_indexes);
+void handle_flow_timers(TranslatorState& state, std::span<const std::uint32_t> flow_indexes) {
   run_stages(
-      std::span<const std::uint32_t>(due_indexes),
-      [&](std::uint32_t index) { __builtin_prefetch(&state.flows[index]); },
+      flow_indexes, [&](std::uint32_t index) { __builtin_prefetch(&state.flows[index]); },
       [&](std::uint32_t index) {
         state.flows.prefetch_buckets(state.flows[index]);
         __builtin_prefetch(&state.vms[state.flows[index].vm_index]);

@@ -41,8 +41,8 @@ void end_withdrawn_flows(TranslatorState& state);
 /// Derives the flow settings of `vm` from those of its gateway.
 void configure_vm_flows(Vm& vm, const GatewayConfig& config);
 
-/// Handles the flow timers of `tick`.
-void expire_flows(TranslatorState& state, std::int64_t tick);
+/// Ends or reschedules each of the flows, whose timers are due.
+void handle_flow_timers(TranslatorState& state, std::span<const std::uint32_t> flow_indexes);
 
 /// Sets the flow's timer from its state. Needed only when its timeout becomes shorter.
 void schedule_flow_timer(TranslatorState& state, std::uint32_t flow_index);

@@ -31,13 +31,13 @@ bool restart_hold(TranslatorState& state, const Hold& hold) {
   const DestinationKey key = state.destinations[hold.destination_index].get_key();
   const Endpoint public_endpoint =
       state.pools[key.pool_index].blocks.get_endpoint(hold.get_position());
-  const auto entry = state.strays.find(make_inbound_key(key.protocol, public_endpoint, key.remote));
-  if (entry == state.strays.end()) {
+  StrayRecord* const record =
+      state.strays.find_value(make_inbound_key(key.protocol, public_endpoint, key.remote));
+  if (record == nullptr) {
     return false;
   }
   // Each packet restarts the hold once, so the range of sequence numbers starts again.
-  const StrayRecord stray =
-      std::exchange(entry->second, {entry->second.expiry_ms, entry->second.packet_count});
+  const StrayRecord stray = std::exchange(*record, {record->expiry_ms, record->packet_count});
   if (stray.expiry_ms < state.clock.get_elapsed_ms() ||
       (key.protocol == IpProtocol::Tcp && !overlaps_window(stray, hold))) {
     return false;
@@ -78,13 +78,12 @@ void start_hold(TranslatorState& state, const Flow& flow, std::int64_t expiry_ms
   }
 }
 
-void expire_holds(TranslatorState& state, std::int64_t tick) {
-  thread_local std::vector<Hold> due_holds;
-  due_holds.clear();
+std::size_t expire_holds(TranslatorState& state, std::int64_t tick) {
+  HoldGroup due_holds;
   state.holds.take_due_holds(tick, due_holds);
   DestinationTable& destinations = state.destinations;
   run_stages(
-      std::span<const Hold>(due_holds),
+      std::span<const Hold>(due_holds.data(), due_holds.size()),
       [&](const Hold& hold) { __builtin_prefetch(&destinations[hold.destination_index]); },
       [&](const Hold& hold) {
         const Destination& destination = destinations[hold.destination_index];
@@ -93,7 +92,8 @@ void expire_holds(TranslatorState& state, std::int64_t tick) {
         __builtin_prefetch(&state.pools[destination.pool_index].blocks);
         __builtin_prefetch(&state.pools[destination.pool_index].busiest_destination_index);
         if (destination.tuple_count == 1) {
-          destinations.get_index().prefetch_bucket(destinations.hash_key(destination.get_key()));
+          __builtin_prefetch(
+              destinations.get_index().locate_bucket(destinations.hash_key(destination.get_key())));
         }
       },
       [&](const Hold& hold) {
@@ -101,10 +101,11 @@ void expire_holds(TranslatorState& state, std::int64_t tick) {
         __builtin_prefetch(&pool.blocks.get_chunk_block(hold.chunk_index));
       },
       [&](const Hold& hold) {
-        if (state.strays.empty() || !restart_hold(state, hold)) {
+        if (state.strays.is_empty() || !restart_hold(state, hold)) {
           free_tuple(state, hold.vm_index, {hold.destination_index, hold.get_position()});
         }
       });
+  return due_holds.size();
 }
 
 void handle_stray_packet(TranslatorState& state, const Packet& packet, const ParsedPacket& parsed) {
@@ -117,7 +118,8 @@ void handle_stray_packet(TranslatorState& state, const Packet& packet, const Par
   const bool is_held = is_tuple_held(state, entry->second, parsed);
   state.count_drop(is_held ? DropReason::HeldTuple : DropReason::Unsolicited);
   // On a free TCP tuple, sequence checks protect the next flow.
-  if (!is_held && (parsed.protocol == IpProtocol::Tcp || state.strays.size() >= kMaxStrayRecords)) {
+  if (!is_held &&
+      (parsed.protocol == IpProtocol::Tcp || state.strays.get_entry_count() >= kMaxStrayRecords)) {
     return;
   }
   StrayRecord& stray =
@@ -136,9 +138,9 @@ void handle_stray_packet(TranslatorState& state, const Packet& packet, const Par
   }
 }
 
-void discard_expired_strays(TranslatorState& state) {
-  boost::unordered::erase_if(state.strays, [&](const auto& entry) {
-    return entry.second.expiry_ms < state.clock.get_elapsed_ms();
+void discard_expired_strays(TranslatorState& state, std::uint32_t page_index) {
+  state.strays.erase_in_page(page_index, [&](const StrayRecord& stray) {
+    return stray.expiry_ms < state.clock.get_elapsed_ms();
   });
 }
 

@@ -16,6 +16,9 @@ constexpr Duration kShortageDuration = 1s;
 constexpr Duration kGrantRetention = 200ms;
 constexpr Duration kEvaluationInterval = 1s;
 constexpr Duration kPressureEvaluationInterval = 200ms;
+constexpr std::uint32_t kMaxReleasesPerEvaluation = 1024;
+/// Evaluation pauses between pools after this many blocks and destinations.
+constexpr std::size_t kEvaluationSliceEntries = 1024;
 
 std::uint32_t to_block_count(const Pool& pool, std::int64_t port_count) {
   const std::int64_t block_size = pool.config.block_size;
@@ -98,12 +101,18 @@ void release_block(TranslatorState& state, Pool& pool, std::uint32_t slot) {
 void release_idle_blocks(TranslatorState& state, Pool& pool, std::uint32_t retained_count) {
   BlockSet& blocks = pool.blocks;
   auto slot = static_cast<std::uint32_t>(blocks.get_blocks().size());
+  std::uint32_t released_count = 0;
   while (slot-- > 0 &&
          blocks.get_block_count() > std::min(retained_count, blocks.get_active_block_count())) {
     const Block& block = blocks.get_blocks()[slot];
     const bool is_active = block.state == BlockState::Usable || block.state == BlockState::Recalled;
     if (block.state != BlockState::Unused && block.tuple_count == 0 &&
         (!is_active || blocks.get_active_block_count() > retained_count)) {
+      if (released_count++ == kMaxReleasesPerEvaluation) {
+        state.evaluation_deadline =
+            std::min(state.evaluation_deadline, state.clock.get_current_time() + kSliceInterval);
+        return;
+      }
       release_block(state, pool, slot);
     }
   }
@@ -199,8 +208,17 @@ void evaluate_pool(TranslatorState& state, Pool& pool) {
 }
 
 void evaluate_pools(TranslatorState& state) {
-  state.evaluation_deadline = kNoDeadline;
-  for (Pool& pool : state.pools) {
+  if (state.next_pool_index == 0) {
+    state.evaluation_deadline = kNoDeadline;
+  }
+  std::size_t entry_count = 0;
+  while (state.next_pool_index < state.pools.size()) {
+    if (entry_count >= kEvaluationSliceEntries) {
+      state.evaluation_resume_time = state.clock.get_current_time() + kSliceInterval;
+      return;
+    }
+    Pool& pool = state.pools[state.next_pool_index++];
+    entry_count += pool.blocks.get_blocks().size() + pool.excess_destination_indexes.size();
     if (!pool.config.id.is_valid()) {
       continue;
     }
@@ -210,6 +228,8 @@ void evaluate_pools(TranslatorState& state) {
       pool.config.id = {};
     }
   }
+  state.next_pool_index = 0;
+  state.evaluation_resume_time = kNoDeadline;
 }
 
 }  // namespace blocknat::nat

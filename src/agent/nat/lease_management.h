@@ -24,7 +24,8 @@ std::optional<RefusalReason> find_grant_obstacle(const TranslatorState& state, c
 /// Recomputes the pool's demand, applies its block limit and releases its spare idle blocks.
 void evaluate_pool(TranslatorState& state, Pool& pool);
 
-/// Evaluates every pool, and forgets removed gateways that have no blocks left.
+/// Evaluates every pool, and forgets removed gateways that have no blocks left. With large pools
+/// it handles some, and sets TranslatorState::evaluation_resume_time for the rest.
 void evaluate_pools(TranslatorState& state);
 
 }  // namespace blocknat::nat

@@ -10,12 +10,10 @@ void NewFlowPrefetcher::prefetch_all() {
     entry.destination_hash = state.destinations.hash_key(
         {entry.parsed->destination, pool_index, entry.parsed->protocol});
     prefetch_range(entry.pool, &entry.pool->config.reuse_delay);
-    state.flows.prefetch_insertion_metadata();
-    state.destinations.prefetch_insertion_metadata();
   };
   const auto prefetch_bucket = [](const Entry& entry) {
     entry.pool->blocks.prefetch_lowest_blocks();
-    entry.state->destinations.get_index().prefetch_bucket(entry.destination_hash);
+    __builtin_prefetch(entry.state->destinations.get_index().locate_bucket(entry.destination_hash));
     entry.state->flows.prefetch_free_entry();
   };
   const auto find_destination = [](Entry& entry) {

@@ -12,7 +12,7 @@ class NewFlowPrefetcher {
  public:
   /// `vm_index` is below state.vms.size(), and `parsed` outlives the prefetcher.
   void add_packet(TranslatorState& state, VmIndex vm_index, const ParsedPacket& parsed) {
-    prefetch_range(&state.pools, &state.processed_tick);
+    prefetch_range(&state.pools, &state.expiry);
     __builtin_prefetch(&state.vms[vm_index]);
     entries_[entry_count_++] = {&state, &parsed, vm_index};
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "agent/nat/lease_management.h"
 
@@ -89,16 +90,17 @@ std::uint8_t choose_set_bit(std::uint64_t word, Random& random) {
 /// If stray packets recently arrived for the free tuple, starts a hold on it and returns true.
 bool hold_if_stray(TranslatorState& state, const DestinationKey& key,
                    std::uint32_t destination_index, PortPosition position) {
-  if (key.protocol == IpProtocol::Tcp || state.strays.empty()) {
+  if (key.protocol == IpProtocol::Tcp || state.strays.is_empty()) {
     return false;
   }
   const Endpoint public_endpoint = state.pools[key.pool_index].blocks.get_endpoint(position);
-  const auto stray = state.strays.find(make_inbound_key(key.protocol, public_endpoint, key.remote));
-  if (stray == state.strays.end() || stray->second.expiry_ms < state.clock.get_elapsed_ms()) {
+  const StrayRecord* const stray =
+      state.strays.find_value(make_inbound_key(key.protocol, public_endpoint, key.remote));
+  if (stray == nullptr || stray->expiry_ms < state.clock.get_elapsed_ms()) {
     return false;
   }
   const Tuple tuple = reserve_tuple(state, kNoVm, key, destination_index, position);
-  state.holds.add_hold(get_tick_after(stray->second.expiry_ms),
+  state.holds.add_hold(get_tick_after(stray->expiry_ms),
                        {tuple.destination_index, position.chunk_index, kNoVm, position.bit_index});
   return true;
 }
@@ -207,12 +209,15 @@ void refresh_busiest_destination(const TranslatorState& state, Pool& pool) {
                : state.destinations[index].excess_count;
   };
   std::erase_if(indexes, [&](std::uint32_t index) { return get_excess(index) == 0; });
-  std::ranges::sort(indexes);
+  boost::sort::pdqsort(indexes.begin(), indexes.end());
   indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
+  std::uint32_t max_excess = get_excess(pool.busiest_destination_index);
   for (const std::uint32_t index : indexes) {
-    if (get_excess(index) > get_excess(pool.busiest_destination_index)) {
+    if (const Destination& destination = state.destinations[index];
+        destination.excess_count > max_excess) {
+      max_excess = destination.excess_count;
       pool.busiest_destination_index = index;
-      pool.busiest_vm_index = state.destinations[index].first_vm_index;
+      pool.busiest_vm_index = destination.first_vm_index;
     }
   }
 }

@@ -143,9 +143,9 @@ std::string Translator::export_state(MonotonicTime current_time) {
   state.holds.visit_holds([&](std::int64_t tick, const Hold& hold) {
     encode_hold(state, tick, hold, *snapshot.add_holds());
   });
-  for (const auto& [key, stray] : state.strays) {
+  state.strays.visit_entries([&](const FlowKey& key, const StrayRecord& stray) {
     encode_stray(state, key, stray, *snapshot.add_strays());
-  }
+  });
   for (const LeaseId lease_id : state.released_leases) {
     snapshot.add_released_lease_ids(lease_id.get_value());
   }

@@ -164,6 +164,16 @@ Status import_hold(TranslatorState& state, const Snapshot::Hold& message) {
   return {};
 }
 
+Status import_stray(TranslatorState& state, const Snapshot::Stray& message) {
+  const FlowKey key{message.key_addresses(), message.key_ports_and_protocol()};
+  if (key == FlowKey{}) {
+    return make_error("invalid stray record: its key is zero");
+  }
+  state.strays[key] = {state.clock.get_elapsed_ms() + message.remaining_ms(), 1,
+                       message.min_sequence(), message.max_sequence()};
+  return {};
+}
+
 template <typename Messages, typename Importer>
 Status import_each(TranslatorState& state, const Messages& messages, Importer import_message) {
   for (const auto& message : messages) {
@@ -180,11 +190,7 @@ Status import_snapshot(TranslatorState& state, const Snapshot& snapshot) {
   }
   BLOCKNAT_RETURN_IF_ERROR(import_each(state, snapshot.flows(), import_flow));
   BLOCKNAT_RETURN_IF_ERROR(import_each(state, snapshot.holds(), import_hold));
-  for (const Snapshot::Stray& stray : snapshot.strays()) {
-    state.strays[{stray.key_addresses(), stray.key_ports_and_protocol()}] = {
-        state.clock.get_elapsed_ms() + stray.remaining_ms(), 1, stray.min_sequence(),
-        stray.max_sequence()};
-  }
+  BLOCKNAT_RETURN_IF_ERROR(import_each(state, snapshot.strays(), import_stray));
   for (const std::uint64_t lease_id : snapshot.released_lease_ids()) {
     state.released_leases.emplace_back(lease_id);
   }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/nat/expiry.h"
 #include "agent/nat/flow_lifecycle.h"
-#include "agent/nat/holds.h"
 #include "agent/nat/lease_management.h"
 #include "agent/nat/offload_sync.h"
 #include "agent/nat/pending_queue.h"
@@ -16,7 +16,6 @@ namespace {
 
 constexpr std::size_t kMaxReassemblyBytes = 4 << 20;
 constexpr Duration kReassemblyTimeout = 2s;
-constexpr std::int64_t kStrayPurgeTicks = 16;
 constexpr std::uint32_t kMinMtu = 576;
 
 Pool* find_pool(TranslatorState& state, GatewayId gateway_id) {
@@ -101,22 +100,6 @@ void set_block_draining(TranslatorState& state, BlockLocation location, bool is_
   }
 }
 
-void process_ticks(TranslatorState& state) {
-  const std::int64_t first_tick = state.processed_tick + 1;
-  const std::int64_t last_tick = state.clock.get_tick();
-  for (std::int64_t tick = std::max(first_tick, last_tick - FlowTable::kMaxTimerTicks);
-       tick <= last_tick; ++tick) {
-    expire_flows(state, tick);
-  }
-  for (std::int64_t tick = first_tick; tick <= last_tick && !state.holds.is_empty(); ++tick) {
-    expire_holds(state, tick);
-  }
-  if (last_tick / kStrayPurgeTicks != state.processed_tick / kStrayPurgeTicks) {
-    discard_expired_strays(state);
-  }
-  state.processed_tick = last_tick;
-}
-
 void process_buffers(TranslatorState& state) {
   state.buffer_deadline = kNoDeadline;
   state.counters.drops[DropReason::IncompleteDatagram] = 0;
@@ -142,7 +125,7 @@ TranslatorState::TranslatorState(const TranslatorOptions& translator_options,
       flows(combine_hashes(options.seed, 1)),
       random(combine_hashes(options.seed, 2)),
       destinations(combine_hashes(options.seed, 3)),
-      strays(0, FlowKeyHasher{KeyHasher(combine_hashes(options.seed, 4))}),
+      strays(FlowKeyHasher{KeyHasher(combine_hashes(options.seed, 4))}),
       sink(translator_sink),
       vm_statuses(kNoVm + 1),
       outbound_fragments(kMaxReassemblyBytes, kReassemblyTimeout),
@@ -331,14 +314,14 @@ void Translator::postpone_expiry(Duration duration) {
 void Translator::handle_timeout(MonotonicTime current_time) {
   TranslatorState& state = state_;
   advance_time(state, current_time);
-  const bool is_tick_due = state.clock.get_tick() > state.processed_tick;
+  const bool is_tick_due = state.clock.get_tick() > state.expiry.processed_tick;
   if (is_tick_due) {
-    process_ticks(state);
+    run_expiry_slice(state);
   }
   if (current_time >= state.buffer_deadline || (is_tick_due && state.pending_cost != 0)) {
     process_buffers(state);
   }
-  if (current_time >= state.evaluation_deadline) {
+  if (current_time >= std::min(state.evaluation_deadline, state.evaluation_resume_time)) {
     evaluate_pools(state);
   }
 }

@@ -95,6 +95,17 @@ struct BlockLocation {
   std::uint32_t slot = 0;
 };
 
+/// How far expiry has come. See expiry.h.
+struct ExpiryProgress {
+  std::int64_t processed_tick = 0;
+  /// With a backlog, the time of the next slice, and TranslatorCounters::created_flows at the last.
+  MonotonicTime resume_time = MonotonicTime::min();
+  std::uint64_t created_flows = 0;
+  /// Where the tick after `processed_tick` continues.
+  std::uint32_t flow_index = 0;
+  std::uint32_t stray_page_index = 0;
+};
+
 struct alignas(64) TranslatorState {
   TranslatorState(const TranslatorOptions& translator_options, TranslatorSink& translator_sink,
                   MonotonicTime current_time);
@@ -111,9 +122,11 @@ struct alignas(64) TranslatorState {
     if (has_withdrawn_flows) {
       return clock.get_current_time();
     }
-    const bool needs_tick = get_tuple_count() != 0 || !strays.empty();
-    return std::min({buffer_deadline, evaluation_deadline,
-                     needs_tick ? clock.get_tick_time(processed_tick + 1) : kNoDeadline});
+    const bool needs_tick = get_tuple_count() != 0 || !strays.is_empty();
+    return std::min(
+        {buffer_deadline, evaluation_deadline, evaluation_resume_time,
+         needs_tick ? std::max(clock.get_tick_time(expiry.processed_tick + 1), expiry.resume_time)
+                    : kNoDeadline});
   }
   void count_drop(ParseStatus status) { ++counters.parse_failures[status]; }
   void count_drop(DropReason reason) { ++counters.drops[reason]; }
@@ -144,11 +157,14 @@ struct alignas(64) TranslatorState {
 
   DestinationTable destinations;
 
-  std::int64_t processed_tick = 0;
+  ExpiryProgress expiry;
   /// The earliest deadline of a pending packet or a datagram in reassembly, or an earlier time.
   MonotonicTime buffer_deadline = kNoDeadline;
   /// When the pools' demands are evaluated next, or kNoDeadline if all are at their floors.
   MonotonicTime evaluation_deadline = kNoDeadline;
+  /// When an unfinished evaluation continues at `next_pool_index`.
+  MonotonicTime evaluation_resume_time = kNoDeadline;
+  std::size_t next_pool_index = 0;
   HoldQueue holds;
   StrayTable strays;
   TranslatorSink& sink;

@@ -4,11 +4,6 @@ namespace blocknat::nat {
 
 std::uint32_t DestinationTable::insert_destination(const DestinationKey& key,
                                                    VmIndex first_vm_index) {
-  if (index_.needs_growth(destinations_.get_record_count())) [[unlikely]] {
-    rebuild_index(index_, destinations_, [this](const Destination& destination) {
-      return hash_key(destination.get_key());
-    });
-  }
   const std::uint32_t index = destinations_.allocate_index();
   Destination& destination = destinations_[index];
   destination.remote_address = key.remote.address.get_value();
@@ -16,7 +11,8 @@ std::uint32_t DestinationTable::insert_destination(const DestinationKey& key,
   destination.pool_index = key.pool_index;
   destination.protocol = key.protocol;
   destination.first_vm_index = first_vm_index;
-  index_.insert_index(hash_key(key), index);
+  index_.insert_index(hash_key(key), index, destinations_,
+                      [this](const Destination& record) { return hash_key(record.get_key()); });
   return index;
 }
 
@@ -36,8 +32,7 @@ void DestinationTable::increment_counts(std::uint32_t index, VmIndex vm_index,
   const std::uint32_t vm_tuple_count =
       is_first_vm && destination.first_vm_tuple_count != UINT16_MAX
           ? ++destination.first_vm_tuple_count
-          : other_vm_counts_.increment_count(make_count_key(index, vm_index)) +
-                (is_first_vm ? UINT16_MAX : 0);
+          : ++other_vm_counts_[{index, vm_index}] + (is_first_vm ? UINT16_MAX : 0);
   ++destination.tuple_count;
   destination.excess_count += vm_tuple_count > floor;
 }
@@ -48,8 +43,8 @@ void DestinationTable::decrement_counts(std::uint32_t index, VmIndex vm_index,
   const std::uint32_t previous_count = get_vm_tuple_count(index, vm_index);
   if (destination.first_vm_index == vm_index && previous_count <= UINT16_MAX) {
     --destination.first_vm_tuple_count;
-  } else {
-    other_vm_counts_.decrement_count(make_count_key(index, vm_index));
+  } else if (--other_vm_counts_[{index, vm_index}] == 0) {
+    other_vm_counts_.erase_key({index, vm_index});
   }
   --destination.tuple_count;
   destination.excess_count -= previous_count > floor;

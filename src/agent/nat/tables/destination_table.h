@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "agent/nat/tables/count_table.h"
 #include "agent/nat/tables/hash_index.h"
+#include "agent/nat/tables/paged_map.h"
 #include "agent/nat/tables/port_bitmap.h"
 #include "packet/headers.h"
 
@@ -42,9 +42,26 @@ struct alignas(32) Destination {
 };
 static_assert(sizeof(Destination) == 32);
 
+/// Identifies the tuples of one VM toward one destination.
+struct CountKey {
+  std::uint32_t destination_index = kNoIndex;
+  VmIndex vm_index = 0;
+
+  bool operator==(const CountKey&) const = default;
+};
+
+struct CountKeyHasher {
+  KeyHasher hasher;
+
+  std::uint64_t operator()(CountKey key) const {
+    return hasher(key.destination_index, key.vm_index);
+  }
+};
+
 class DestinationTable {
  public:
-  explicit DestinationTable(std::uint64_t seed) : hasher_(seed), other_vm_counts_(mix_bits(seed)) {}
+  explicit DestinationTable(std::uint64_t seed)
+      : hasher_(seed), other_vm_counts_({KeyHasher(mix_bits(seed))}) {}
 
   Destination& operator[](std::uint32_t index) { return destinations_[index]; }
   const Destination& operator[](std::uint32_t index) const { return destinations_[index]; }
@@ -61,19 +78,16 @@ class DestinationTable {
         hash_key(key), [&](std::uint32_t index) { return destinations_[index].get_key() == key; });
   }
 
-  /// Prefetches what a lookup and prefetch_free_entry read first.
-  void prefetch_insertion_metadata() const {
-    index_.prefetch_page_table();
-    destinations_.prefetch_free_list();
-  }
   /// Prefetches the bitmap words and the VM's count, if they are stored outside the record.
   void prefetch_details(std::uint32_t index, VmIndex vm_index) const {
     destinations_[index].ports.prefetch_words();
     if (destinations_[index].first_vm_index != vm_index) {
-      other_vm_counts_.prefetch_key(make_count_key(index, vm_index));
+      __builtin_prefetch(other_vm_counts_.locate_entry({index, vm_index}));
     }
   }
-  void prefetch_free_entry() { destinations_.prefetch_free_record(); }
+  void prefetch_free_entry() const {
+    __builtin_prefetch(&destinations_[destinations_.get_next_index()]);
+  }
 
   std::uint32_t insert_destination(const DestinationKey& key, VmIndex first_vm_index);
   /// The destination has no tuples.
@@ -86,7 +100,8 @@ class DestinationTable {
     if (destination.first_vm_index == vm_index && inline_count != UINT16_MAX) {
       return inline_count;
     }
-    return inline_count + other_vm_counts_.get_count(make_count_key(index, vm_index));
+    const std::uint32_t* const other_count = other_vm_counts_.find_value({index, vm_index});
+    return inline_count + (other_count == nullptr ? 0 : *other_count);
   }
 
   /// Count one tuple of a VM whose floor is `floor`.
@@ -103,11 +118,9 @@ class DestinationTable {
               get_vm_tuple_count(index, destination.first_vm_index));
       }
     }
-    other_vm_counts_.visit_counts([&](std::uint64_t key, std::uint32_t count) {
-      const auto index = static_cast<std::uint32_t>(key >> 16);
-      if (const auto vm_index = static_cast<VmIndex>(key);
-          vm_index != destinations_[index].first_vm_index) {
-        visit(index, vm_index, count);
+    other_vm_counts_.visit_entries([&](CountKey key, std::uint32_t count) {
+      if (key.vm_index != destinations_[key.destination_index].first_vm_index) {
+        visit(key.destination_index, key.vm_index, count);
       }
     });
   }
@@ -116,14 +129,10 @@ class DestinationTable {
   std::size_t get_memory_usage() const;
 
  private:
-  static std::uint64_t make_count_key(std::uint32_t index, VmIndex vm_index) {
-    return std::uint64_t{index} << 16 | vm_index;
-  }
-
   KeyHasher hasher_;
   HashIndex index_;
-  Slab<Destination> destinations_;
-  CountTable other_vm_counts_;
+  Slab<Destination, &Destination::remote_address> destinations_;
+  PagedMap<CountKey, std::uint32_t, CountKeyHasher> other_vm_counts_;
 };
 
 }  // namespace blocknat::nat

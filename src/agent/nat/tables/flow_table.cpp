@@ -14,27 +14,27 @@ void FlowTable::erase_flow(std::uint32_t index) {
   flows_.free_index(index);
 }
 
-void FlowTable::collect_due_flows(std::int64_t tick, std::vector<std::uint32_t>& indexes) const {
+std::uint32_t FlowTable::collect_due_flows(std::int64_t tick, std::uint32_t start_index,
+                                           FlowGroup& indexes) const {
+  const std::uint32_t end_index = std::min<std::uint32_t>(
+      (start_index / kTablePageSize + 1) * kTablePageSize, get_index_limit());
   // A vectorized byte search covers 64 flows per cache line, and needs no list maintenance.
-  const std::string_view timers(reinterpret_cast<const char*>(timers_.data()), timers_.size());
+  const std::string_view timers(reinterpret_cast<const char*>(&timers_[start_index]),
+                                end_index - start_index);
   const auto due = static_cast<char>(encode_tick(tick));
-  for (std::size_t index = timers.find(due); index != std::string_view::npos;
-       index = timers.find(due, index + 1)) {
-    indexes.push_back(static_cast<std::uint32_t>(index));
+  for (std::size_t offset = timers.find(due); offset != std::string_view::npos;
+       offset = timers.find(due, offset + 1)) {
+    if (indexes.size() == FlowGroup::capacity()) {
+      return start_index + offset;
+    }
+    indexes.push_back(start_index + offset);
   }
+  return end_index;
 }
 
 std::size_t FlowTable::get_memory_usage() const {
   return flows_.get_memory_usage() + outbound_index_.get_memory_usage() +
-         inbound_index_.get_memory_usage() + timers_.capacity();
-}
-
-void FlowTable::grow_indexes() {
-  deferred_insertions_.clear();
-  rebuild_index(outbound_index_, flows_,
-                [this](const Flow& flow) { return hash_key(flow.get_key(Direction::Outbound)); });
-  rebuild_index(inbound_index_, flows_,
-                [this](const Flow& flow) { return hash_key(flow.get_key(Direction::Inbound)); });
+         inbound_index_.get_memory_usage() + timers_.get_memory_usage();
 }
 
 }  // namespace blocknat::nat

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <vector>
 
@@ -72,13 +73,15 @@ struct alignas(64) Flow {
 };
 static_assert(sizeof(Flow) == 64);
 
+using FlowGroup = boost::container::static_vector<std::uint32_t, kStageWidth>;
+
 /// Flows, indexed by their outbound and inbound keys, with a one-byte timer each.
 class FlowTable {
  public:
   /// The longest timer. A flow with a later deadline is checked and scheduled again.
   static constexpr std::int64_t kMaxTimerTicks = 254;
 
-  explicit FlowTable(std::uint64_t seed) : hasher_(seed) {}
+  explicit FlowTable(std::uint64_t seed) : hasher_(seed) { timers_.append_page(); }
 
   Flow& operator[](std::uint32_t index) { return flows_[index]; }
   const Flow& operator[](std::uint32_t index) const { return flows_[index]; }
@@ -102,16 +105,13 @@ class FlowTable {
   /// Adds a flow and returns its index. Inbound lookups find it only after flush_insertions,
   /// which gives the prefetch of its inbound bucket time to complete.
   [[gnu::always_inline]] std::uint32_t insert_flow(const Flow& flow) {
-    if (outbound_index_.needs_growth(flows_.get_record_count())) [[unlikely]] {
-      grow_indexes();
-    }
     const std::uint32_t index = flows_.allocate_index();
-    if (index == timers_.size()) {
-      timers_.push_back(kNoTimer);
+    if (index + 1 == timers_.get_size()) [[unlikely]] {
+      timers_.append_page();
     }
     const std::uint64_t inbound_hash = hash_key(flow.get_key(Direction::Inbound));
-    inbound_index_.prefetch_bucket(inbound_hash);
-    outbound_index_.insert_index(hash_key(flow.get_key(Direction::Outbound)), index);
+    __builtin_prefetch(inbound_index_.locate_bucket(inbound_hash));
+    index_flow<Direction::Outbound>(hash_key(flow.get_key(Direction::Outbound)), index);
     deferred_insertions_.emplace_back(inbound_hash, index);
     flows_[index] = flow;
     return index;
@@ -119,27 +119,21 @@ class FlowTable {
 
   void flush_insertions() {
     for (const auto& [hash, index] : deferred_insertions_) {
-      inbound_index_.insert_index(hash, index);
+      index_flow<Direction::Inbound>(hash, index);
     }
     deferred_insertions_.clear();
   }
 
-  /// Prefetches what prefetch_free_entry and insert_flow read first.
-  void prefetch_insertion_metadata() const {
-    flows_.prefetch_free_list();
-    inbound_index_.prefetch_page_table();
+  void prefetch_timer(std::uint32_t index) const { __builtin_prefetch(&timers_[index]); }
+  /// Prefetches what the next insert_flow writes.
+  void prefetch_free_entry() const {
+    __builtin_prefetch(&flows_[flows_.get_next_index()]);
+    prefetch_timer(flows_.get_next_index());
     __builtin_prefetch(deferred_insertions_.data());
   }
-  void prefetch_timer(std::uint32_t index) const { __builtin_prefetch(&timers_[index]); }
-  /// Prefetches for one more insert_flow than at the last call.
-  void prefetch_free_entry() {
-    if (const std::uint32_t index = flows_.prefetch_free_record(); index < timers_.size()) {
-      prefetch_timer(index);
-    }
-  }
   void prefetch_buckets(const Flow& flow) const {
-    outbound_index_.prefetch_bucket(hash_key(flow.get_key(Direction::Outbound)));
-    inbound_index_.prefetch_bucket(hash_key(flow.get_key(Direction::Inbound)));
+    __builtin_prefetch(outbound_index_.locate_bucket(hash_key(flow.get_key(Direction::Outbound))));
+    __builtin_prefetch(inbound_index_.locate_bucket(hash_key(flow.get_key(Direction::Inbound))));
   }
 
   void erase_flow(std::uint32_t index);
@@ -149,8 +143,10 @@ class FlowTable {
     timers_[index] = encode_tick(tick);
   }
 
-  /// Appends the flows whose timer is `tick`. The caller erases or reschedules each.
-  void collect_due_flows(std::int64_t tick, std::vector<std::uint32_t>& indexes) const;
+  /// Appends flows whose timer is `tick`, from `start_index` until `indexes` is full or a page of
+  /// timers ends. Returns the index to continue from. The caller erases or reschedules each flow.
+  std::uint32_t collect_due_flows(std::int64_t tick, std::uint32_t start_index,
+                                  FlowGroup& indexes) const;
 
   std::uint32_t get_index_limit() const { return flows_.get_index_limit(); }
   /// Includes closed flows.
@@ -158,18 +154,23 @@ class FlowTable {
   std::size_t get_memory_usage() const;
 
  private:
-  static constexpr std::uint8_t kNoTimer = 255;
+  static constexpr std::uint8_t kNoTimer = 0;
   static std::uint8_t encode_tick(std::int64_t tick) {
-    return static_cast<std::uint8_t>(static_cast<std::uint64_t>(tick) % kNoTimer);
+    return static_cast<std::uint8_t>(1 + static_cast<std::uint64_t>(tick) % (kMaxTimerTicks + 1));
   }
 
-  void grow_indexes();
+  template <Direction KeyDirection>
+  [[gnu::always_inline]] void index_flow(std::uint64_t hash, std::uint32_t index) {
+    (KeyDirection == Direction::Outbound ? outbound_index_ : inbound_index_)
+        .insert_index(hash, index, flows_,
+                      [this](const Flow& flow) { return hash_key(flow.get_key(KeyDirection)); });
+  }
 
   KeyHasher hasher_;
   HashIndex outbound_index_;
-  HashIndex inbound_index_;
-  Slab<Flow> flows_;
-  std::vector<std::uint8_t> timers_;
+  HashIndex inbound_index_{2 * kStageWidth};
+  Slab<Flow, &Flow::destination_index> flows_;
+  PagedArray<std::uint8_t> timers_;
   std::vector<std::pair<std::uint64_t, std::uint32_t>> deferred_insertions_;
 };
 

@@ -1,12 +1,16 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <boost/container/static_vector.hpp>
+#include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 
-#include "agent/nat/tables/table_memory.h"
+#include "agent/nat/tables/hash_pages.h"
+#include "agent/nat/tables/slab.h"
+#include "agent/nat/tables/stages.h"
 #include "base/check.h"
-#include "base/hash.h"
 
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -14,57 +18,34 @@
 
 namespace blocknat::nat {
 
-inline constexpr std::uint32_t kNoIndex = UINT32_MAX;
-
-/// A seeded hash of two words, so that a VM or a remote peer cannot compute collisions.
-class KeyHasher {
- public:
-  explicit KeyHasher(std::uint64_t seed)
-      : first_seed_(combine_hashes(seed, 1)), second_seed_(combine_hashes(seed, 2)) {}
-
-  std::uint64_t operator()(std::uint64_t first, std::uint64_t second) const {
-    const auto product = static_cast<__uint128_t>(first ^ first_seed_) * (second ^ second_seed_);
-    return static_cast<std::uint64_t>(product ^ product >> 64) * 0x9e3779b97f4a7c15ULL;
-  }
-
- private:
-  std::uint64_t first_seed_;
-  std::uint64_t second_seed_;
-};
-
 /// Maps hashes to slab indexes, with one cache line per bucket. Unlike a library hash map, it
 /// exposes the steps of a lookup, so that a batch can prefetch all buckets and then all records.
 class HashIndex {
  public:
-  explicit HashIndex(std::uint32_t expected_count = 0) {
-    do {
-      buckets_.append_page();
-    } while (buckets_.get_size() * kInitialEntriesPerBucket < expected_count);
-    bucket_count_ = buckets_.get_size();
-  }
+  /// Every index is below this.
+  static constexpr std::uint32_t kIndexLimit = 1 << 24;
 
-  /// Returns true if the owner must rebuild the index before it holds more than `entry_count`.
-  bool needs_growth(std::uint32_t entry_count) const {
-    return entry_count >= bucket_count_ * kMaxEntriesPerBucket;
-  }
+  /// The index splits its pages `split_offset` records early. Indexes over the same records have
+  /// different offsets, so that they do not split in the same batch.
+  explicit HashIndex(std::uint32_t split_offset = 0) : split_offset_(split_offset) {}
 
-  void prefetch_page_table() const { buckets_.prefetch_page_table(); }
-  void prefetch_bucket(std::uint64_t hash) const {
-    __builtin_prefetch(&buckets_[get_home_position(hash)]);
+  /// Returns the cache line that a lookup of `hash` reads first.
+  const void* locate_bucket(std::uint64_t hash) const {
+    return &pages_.find_page(hash)[get_home_position(hash)];
   }
 
   /// Returns the most likely index for `hash` without reading any record, or kNoIndex.
-  std::uint32_t find_candidate(std::uint64_t hash) const {
+  [[gnu::always_inline]] std::uint32_t find_candidate(std::uint64_t hash) const {
     return find_index(hash, [](std::uint32_t) { return true; });
   }
 
   /// Returns an index that was inserted with `hash` and satisfies `is_match`, or kNoIndex.
   template <typename Predicate>
   [[gnu::always_inline]] std::uint32_t find_index(std::uint64_t hash, Predicate is_match) const {
-    const std::uint32_t home_position = get_home_position(hash);
-    std::uint32_t position = home_position;
+    const Page& page = pages_.find_page(hash);
+    Position position = get_home_position(hash);
     do {
-      const Bucket& bucket = buckets_[position];
+      const Bucket& bucket = page[position];
       for (std::uint32_t slots = bucket.match_tag(get_tag(hash)); slots != 0; slots &= slots - 1) {
         if (const std::uint32_t index = bucket.indexes[std::countr_zero(slots)]; is_match(index)) {
           return index;
@@ -73,30 +54,25 @@ class HashIndex {
       if (bucket.overflow_counts[get_overflow_class(hash)] == 0) [[likely]] {
         break;
       }
-      position = get_next_position(position);
-    } while (position != home_position);
+    } while (++position != get_home_position(hash));
     return kNoIndex;
   }
 
-  void insert_index(std::uint64_t hash, std::uint32_t index) {
-    for (std::uint32_t position = get_home_position(hash);;
-         position = get_next_position(position)) {
-      Bucket& bucket = buckets_[position];
-      if (const std::uint32_t slots = bucket.match_tag(kEmptyTag); slots != 0) [[likely]] {
-        bucket.tags[std::countr_zero(slots)] = get_tag(hash);
-        bucket.indexes[std::countr_zero(slots)] = index;
-        return;
-      }
-      std::uint8_t& overflow_count = bucket.overflow_counts[get_overflow_class(hash)];
-      overflow_count += overflow_count != kSaturatedCount;
+  /// Adds `index`, a record of `slab`. `hash_record` returns the hash of any inserted record.
+  template <typename RecordSlab, typename HashFunction>
+  [[gnu::always_inline]] void insert_index(std::uint64_t hash, std::uint32_t index,
+                                           const RecordSlab& slab, HashFunction hash_record) {
+    while (pages_.needs_split(slab.get_record_count() + split_offset_) ||
+           !try_insert_index(hash, index)) [[unlikely]] {
+      split_page(slab, hash_record);
     }
   }
 
   /// `index` was inserted with `hash`.
-  void erase_index(std::uint64_t hash, std::uint32_t index) {
-    for (std::uint32_t position = get_home_position(hash);;
-         position = get_next_position(position)) {
-      Bucket& bucket = buckets_[position];
+  [[gnu::always_inline]] void erase_index(std::uint64_t hash, std::uint32_t index) {
+    Page& page = pages_.find_page(hash);
+    for (Position position = get_home_position(hash);; ++position) {
+      Bucket& bucket = page[position];
       for (std::uint32_t slots = bucket.match_tag(get_tag(hash)); slots != 0; slots &= slots - 1) {
         if (bucket.indexes[std::countr_zero(slots)] == index) {
           bucket.tags[std::countr_zero(slots)] = kEmptyTag;
@@ -109,12 +85,13 @@ class HashIndex {
     }
   }
 
-  std::size_t get_memory_usage() const { return buckets_.get_memory_usage(); }
+  std::size_t get_memory_usage() const { return pages_.get_memory_usage(); }
 
  private:
-  static constexpr std::uint32_t kSlotCount = 12;
-  static constexpr std::uint32_t kInitialEntriesPerBucket = 6;
-  static constexpr std::uint32_t kMaxEntriesPerBucket = 9;
+  static constexpr std::uint32_t kSlotCount = 15;
+  static constexpr std::size_t kBucketsPerPage = 256;
+  /// The load varies between 6.25 and 12.5 entries per bucket.
+  static constexpr std::uint32_t kSplitLoad = 10 * kBucketsPerPage;
   static constexpr std::uint8_t kEmptyTag = 0;
   static constexpr std::uint8_t kSaturatedCount = UINT8_MAX;
 
@@ -122,7 +99,7 @@ class HashIndex {
     std::uint8_t tags[kSlotCount];
     /// Per hash class, the entries that found this bucket full and are stored in a later one.
     std::uint8_t overflow_counts[4];
-    std::uint32_t indexes[kSlotCount];
+    boost::endian::little_uint24_t indexes[kSlotCount];
 
     /// Returns one bit for each slot with `tag`.
     std::uint32_t match_tag(std::uint8_t tag) const {
@@ -141,35 +118,53 @@ class HashIndex {
   };
   static_assert(sizeof(Bucket) == 64);
 
+  using Page = std::array<Bucket, kBucketsPerPage>;
+  /// A bucket of a page. Incrementing it wraps around at the end of the page.
+  using Position = std::uint8_t;
+
+  static Position get_home_position(std::uint64_t hash) { return hash >> 56; }
   static std::uint8_t get_tag(std::uint64_t hash) {
-    return std::max(static_cast<std::uint8_t>(hash >> 24), std::uint8_t{1});
+    return std::max(static_cast<std::uint8_t>(hash >> 48), std::uint8_t{1});
   }
-  static std::uint32_t get_overflow_class(std::uint64_t hash) { return (hash >> 22) % 4; }
-  std::uint32_t get_home_position(std::uint64_t hash) const {
-    return static_cast<std::uint32_t>((hash >> 32) * bucket_count_ >> 32);
-  }
-  std::uint32_t get_next_position(std::uint32_t position) const {
-    return position + 1 == bucket_count_ ? 0 : position + 1;
+  static std::uint32_t get_overflow_class(std::uint64_t hash) { return (hash >> 30) % 4; }
+
+  /// Returns false if the page of `hash` is full.
+  [[gnu::always_inline]] bool try_insert_index(std::uint64_t hash, std::uint32_t index) {
+    Page& page = pages_.find_page(hash);
+    Position position = get_home_position(hash);
+    do {
+      Bucket& bucket = page[position];
+      if (const std::uint32_t slots = bucket.match_tag(kEmptyTag); slots != 0) [[likely]] {
+        bucket.tags[std::countr_zero(slots)] = get_tag(hash);
+        bucket.indexes[std::countr_zero(slots)] = index;
+        return true;
+      }
+      std::uint8_t& overflow_count = bucket.overflow_counts[get_overflow_class(hash)];
+      overflow_count += overflow_count != kSaturatedCount;
+    } while (++position != get_home_position(hash));
+    return false;
   }
 
-  PagedArray<Bucket> buckets_;
-  std::uint32_t bucket_count_ = 0;
+  template <typename RecordSlab, typename HashFunction>
+  [[gnu::noinline]] void split_page(const RecordSlab& slab, HashFunction hash_record) {
+    boost::container::static_vector<std::uint32_t, kBucketsPerPage * kSlotCount> indexes;
+    for (const Bucket& bucket : pages_.split_page()) {
+      for (std::uint32_t slot = 0; slot < kSlotCount; ++slot) {
+        if (bucket.tags[slot] != kEmptyTag) {
+          indexes.push_back(bucket.indexes[slot]);
+        }
+      }
+    }
+    run_stages(
+        std::span(indexes.data(), indexes.size()),
+        [&](std::uint32_t index) { __builtin_prefetch(&slab[index]); },
+        [&](std::uint32_t index) {
+          BLOCKNAT_CHECK(try_insert_index(hash_record(slab[index]), index));
+        });
+  }
+
+  HashPages<Page, kSplitLoad> pages_;
+  std::uint32_t split_offset_;
 };
-
-/// Replaces `index` with a larger one over the records of `slab` whose is_in_use() is true.
-template <typename Record, typename HashFunction>
-void rebuild_index(HashIndex& index, const Slab<Record>& slab, HashFunction hash_record) {
-  constexpr std::uint32_t kPrefetchDistance = 16;
-  index = HashIndex();
-  index = HashIndex(slab.get_record_count());
-  for (std::uint32_t record = 0; record < slab.get_index_limit(); ++record) {
-    if (record + kPrefetchDistance < slab.get_index_limit()) {
-      index.prefetch_bucket(hash_record(slab[record + kPrefetchDistance]));
-    }
-    if (slab[record].is_in_use()) {
-      index.insert_index(hash_record(slab[record]), record);
-    }
-  }
-}
 
 }  // namespace blocknat::nat

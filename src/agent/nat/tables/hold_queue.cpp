@@ -1,7 +1,5 @@
 #include "agent/nat/tables/hold_queue.h"
 
-#include "agent/nat/tables/stages.h"
-
 namespace blocknat::nat {
 
 void HoldQueue::add_hold(std::int64_t tick, const Hold& hold) {
@@ -12,27 +10,30 @@ void HoldQueue::add_hold(std::int64_t tick, const Hold& hold) {
     segments_[index].next_index = first_index;
     segments_[index].hold_count = 0;
     first_index = index;
-    segments_.prefetch_free_record();
+    prefetch_object(segments_[segments_.get_next_index()]);
   }
   Segment& segment = segments_[first_index];
   segment.holds[segment.hold_count++] = hold;
 }
 
-void HoldQueue::take_due_holds(std::int64_t tick, std::vector<Hold>& holds) {
+void HoldQueue::take_due_holds(std::int64_t tick, HoldGroup& holds) {
   const auto entry = first_segments_.find(tick);
   if (entry == first_segments_.end()) {
     return;
   }
-  for (std::uint32_t index = entry->second; index != kNoIndex;
-       index = segments_[index].next_index) {
-    if (const std::uint32_t next_index = segments_[index].next_index; next_index != kNoIndex) {
-      prefetch_range(&segments_[next_index], &segments_[next_index] + 1);
+  std::uint32_t& first_index = entry->second;
+  while (first_index != kNoIndex &&
+         holds.size() + segments_[first_index].hold_count <= HoldGroup::capacity()) {
+    const Segment& segment = segments_[first_index];
+    if (segment.next_index != kNoIndex) {
+      prefetch_object(segments_[segment.next_index]);
     }
-    const std::span<const Hold> due_holds = segments_[index].get_holds();
-    holds.insert(holds.end(), due_holds.begin(), due_holds.end());
-    segments_.free_index(index);
+    holds.insert(holds.end(), segment.get_holds().begin(), segment.get_holds().end());
+    segments_.free_index(std::exchange(first_index, segment.next_index));
   }
-  first_segments_.erase(entry);
+  if (first_index == kNoIndex) {
+    first_segments_.erase(entry);
+  }
 }
 
 }  // namespace blocknat::nat

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <vector>
 
 #include "agent/nat/tables/block_set.h"
-#include "agent/nat/tables/hash_index.h"
+#include "agent/nat/tables/slab.h"
+#include "agent/nat/tables/stages.h"
 
 namespace blocknat::nat {
 
@@ -24,14 +25,16 @@ struct Hold {
 };
 static_assert(sizeof(Hold) == 12);
 
+using HoldGroup = boost::container::static_vector<Hold, kStageWidth>;
+
 /// Holds, grouped by the tick at which they end. They have no index by tuple: the destination's
 /// bitmap says that a tuple is held, and StrayTable records the packets that restart a hold.
 class HoldQueue {
  public:
   void add_hold(std::int64_t tick, const Hold& hold);
 
-  /// Removes the holds of `tick` and appends them to `holds`.
-  void take_due_holds(std::int64_t tick, std::vector<Hold>& holds);
+  /// Moves holds of `tick` to the empty `holds`. It stays empty only if there are none.
+  void take_due_holds(std::int64_t tick, HoldGroup& holds);
 
   /// Calls `visit(tick, hold)` for each hold.
   template <typename Visitor>
@@ -58,7 +61,7 @@ class HoldQueue {
     std::span<const Hold> get_holds() const { return {holds.data(), hold_count}; }
   };
 
-  Slab<Segment> segments_;
+  Slab<Segment, &Segment::next_index> segments_;
   boost::unordered_flat_map<std::int64_t, std::uint32_t> first_segments_;
 };
 

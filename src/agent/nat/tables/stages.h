@@ -22,6 +22,11 @@ inline void prefetch_range(const void* begin, const void* end) {
   }
 }
 
+template <typename Object>
+void prefetch_object(const Object& object) {
+  prefetch_range(&object, &object + 1);
+}
+
 /// Calls `process` for consecutive groups of at most kStageWidth items.
 template <typename Item, typename Function>
 void for_each_group(std::span<Item> items, Function process) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
 #include "agent/nat/tables/flow_table.h"
+#include "agent/nat/tables/paged_map.h"
 
 namespace blocknat::nat {
 
@@ -20,12 +20,12 @@ struct StrayRecord {
 struct FlowKeyHasher {
   KeyHasher hasher{0};
 
-  std::size_t operator()(const FlowKey& key) const {
+  std::uint64_t operator()(const FlowKey& key) const {
     return hasher(key.addresses, key.ports_and_protocol);
   }
 };
 
 /// Indexed by inbound key.
-using StrayTable = boost::unordered_flat_map<FlowKey, StrayRecord, FlowKeyHasher>;
+using StrayTable = PagedMap<FlowKey, StrayRecord, FlowKeyHasher>;
 
 }  // namespace blocknat::nat

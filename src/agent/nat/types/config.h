@@ -20,7 +20,6 @@ struct TranslatorOptions {
   std::uint32_t vm_mtu = 1500;
   /// Limits for the whole host. Tables grow on demand.
   std::uint32_t max_flows = 4'000'000;
-  std::uint32_t max_held_tuples = 16'000'000;
   std::uint32_t max_pending_packets = 8192;
   /// How long a first packet waits for a grant before it is refused.
   Duration pending_timeout = 500ms;
