@@ -58,6 +58,9 @@ Result<std::shared_ptr<ssl::context>> load_context(
   SSL_CTX_set_mode(handle, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_session_cache_mode(handle, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(handle, 0);
+  // A system default that prefers P-384 makes a handshake five times as expensive, although the
+  // certificates are P-256. If the provider lacks one of these groups, the default stays.
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   return context;
 }
 

@@ -28,14 +28,7 @@ void configure_socket(Transport::Socket& socket) {
 
 Transport::Transport(Socket socket, const std::optional<TlsContext>& tls,
                      bool require_peer_certificate)
-    : socket_(std::move(socket)), tls_(tls) {
-  if (tls) {
-    tls_stream_.emplace(socket_, *tls->get_context());
-    tls_stream_->set_verify_mode(
-        asio::ssl::verify_peer |
-        (require_peer_certificate ? asio::ssl::verify_fail_if_no_peer_cert : 0));
-  }
-}
+    : socket_(std::move(socket)), tls_(tls), requires_peer_certificate_(require_peer_certificate) {}
 
 void Transport::connect(Ipv4Address source_address, Endpoint server,
                         const Completion& on_complete) {
@@ -75,10 +68,15 @@ void Transport::start_handshake(asio::ssl::stream_base::handshake_type side,
     return;
   }
   configure_socket(socket_);
-  if (!tls_stream_) {
+  if (!tls_) {
     on_complete({});
     return;
   }
+  // Created only now, so that an attempt to reach a stopped server costs no TLS state.
+  tls_stream_.emplace(socket_, *tls_->get_context());
+  tls_stream_->set_verify_mode(
+      asio::ssl::verify_peer |
+      (requires_peer_certificate_ ? asio::ssl::verify_fail_if_no_peer_cert : 0));
   auto handle_handshake = [self = shared_from_this(), on_complete](error_code error) {
     if (error) {
       on_complete(make_error("TLS handshake with {} failed: {}", to_string(self->remote_endpoint_),
@@ -91,8 +89,7 @@ void Transport::start_handshake(asio::ssl::stream_base::handshake_type side,
       }
     }
     // A server that accepts anonymous clients tells a revoked one why, in its own protocol.
-    const int verify_mode = SSL_get_verify_mode(self->tls_stream_->native_handle());
-    if ((verify_mode & SSL_VERIFY_FAIL_IF_NO_PEER_CERT) != 0 && self->is_peer_revoked()) {
+    if (self->requires_peer_certificate_ && self->is_peer_revoked()) {
       on_complete(make_error("the certificate of {} at {} is revoked", self->peer_->name,
                              to_string(self->remote_endpoint_)));
       return;

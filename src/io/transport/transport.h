@@ -65,6 +65,7 @@ class Transport : public std::enable_shared_from_this<Transport> {
 
   Socket socket_;
   std::optional<TlsContext> tls_;
+  bool requires_peer_certificate_;
   std::optional<boost::asio::ssl::stream<Socket&>> tls_stream_;
   std::optional<PeerIdentity> peer_;
   Endpoint remote_endpoint_;
