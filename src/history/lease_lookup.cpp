@@ -100,7 +100,7 @@ void match_lease(const ClusterState& state, Endpoint endpoint, LeaseMatches& mat
     return;
   }
   const std::size_t block_index = (endpoint.port - kFirstLeasedPort) / address->block_size;
-  const Block& block = address->blocks.at(block_index);
+  const Block& block = address->blocks[block_index];
   if (block.lease_id.is_valid() && can_send(block.state)) {
     add_match(state.get_resources(),
               {address->get_key(block_index), address->block_size, block.lease_id, block.host_id,

@@ -115,7 +115,7 @@ Status LeaseMap::assign_address(Ipv4Address address, GatewayId gateway_id,
                          .gateway_id = gateway_id,
                          .block_size = block_size,
                          .free_count = block_count,
-                         .blocks = std::vector<Block>(block_count)};
+                         .blocks = BlockArray(block_count)};
   return {};
 }
 
@@ -130,19 +130,18 @@ Status LeaseMap::grant_block(BlockKey key, LeaseId lease_id, HostId host_id) {
 }
 
 Status LeaseMap::change_block_state(BlockKey key, BlockState state) {
-  const Block* current = find_block(key);
-  if (current == nullptr || !is_valid_transition(current->state, state)) {
-    return make_transition_error(key, current, state);
+  const std::optional<BlockPosition> position = find_position(key);
+  if (!position || !is_valid_transition(position->address.blocks[position->index].state, state)) {
+    return make_transition_error(key, find_block(key), state);
   }
-  AddressBlocks& blocks = addresses_.at(key.address);
-  Block& block = blocks.blocks[current - blocks.blocks.data()];
+  const auto& [blocks, index] = *position;
+  const Block& block = blocks.blocks[index];
   remove_from_totals(key, block);
   update_host_index(block, state);
+  blocks.blocks.set_state(index, state);
   if (state == BlockState::Free) {
-    block = {};
     ++blocks.free_count;
   } else {
-    block.state = state;
     add_to_totals(key, block);
   }
   return {};
@@ -154,11 +153,19 @@ void LeaseMap::revoke_all_blocks() {
   addresses_ = std::move(addresses);
   for (auto& [address, blocks] : addresses_) {
     blocks.free_count = 0;
+    blocks.blocks = BlockArray(blocks.blocks.size());
     for (std::size_t index = 0; index < blocks.blocks.size(); ++index) {
-      blocks.blocks[index] = {.state = BlockState::Fencing};
+      blocks.blocks.occupy_block(index, {.state = BlockState::Fencing});
       add_to_totals(blocks.get_key(index), blocks.blocks[index]);
     }
   }
+}
+
+std::optional<LeaseMap::BlockPosition> LeaseMap::find_position(BlockKey key) {
+  const auto entry = addresses_.find(key.address);
+  const auto index =
+      entry == addresses_.end() ? std::nullopt : find_block_index(entry->second, key.first_port);
+  return index ? std::optional(BlockPosition{entry->second, *index}) : std::nullopt;
 }
 
 void LeaseMap::add_to_totals(BlockKey key, const Block& block) {
@@ -188,12 +195,12 @@ void LeaseMap::remove_from_totals(BlockKey key, const Block& block) {
 }
 
 Status LeaseMap::occupy_block(BlockKey key, const Block& block) {
-  const Block* current = find_block(key);
-  if (current == nullptr || current->state != BlockState::Free) {
-    return make_transition_error(key, current, block.state);
+  const std::optional<BlockPosition> position = find_position(key);
+  if (!position || position->address.blocks[position->index].state != BlockState::Free) {
+    return make_transition_error(key, find_block(key), block.state);
   }
-  AddressBlocks& blocks = addresses_.at(key.address);
-  blocks.blocks[current - blocks.blocks.data()] = block;
+  const auto& [blocks, index] = *position;
+  blocks.blocks.occupy_block(index, block);
   --blocks.free_count;
   add_to_totals(key, block);
   if (block.host_id.is_valid()) {

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -13,14 +14,13 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "protocol/log.pb.h"
+#include "state/block_array.h"
 
 namespace blocknat {
 
 /// Blocks cover the ports from kFirstLeasedPort to 65535.
 inline constexpr std::uint32_t kFirstLeasedPort = 1024;
 inline constexpr std::uint32_t kLeasedPortsPerAddress = 65536 - kFirstLeasedPort;
-
-enum class BlockState : std::uint8_t { Free, Leased, Fencing, Quarantined };
 
 std::string_view to_string(BlockState state);
 
@@ -40,13 +40,6 @@ struct BlockKey {
   }
 };
 
-/// A revoked block keeps its last lease and holder, except after a RevokeAll.
-struct Block {
-  LeaseId lease_id;
-  HostId host_id;
-  BlockState state = BlockState::Free;
-};
-
 /// The blocks of one public address.
 struct AddressBlocks {
   Ipv4Address address;
@@ -56,7 +49,7 @@ struct AddressBlocks {
   /// The longest quarantine (S7) that the gateway's timeouts have required since the assignment.
   /// It never decreases, because a holder that is cut off keeps its old timeouts.
   Duration quarantine{};
-  std::vector<Block> blocks;
+  BlockArray blocks;
 
   BlockKey get_key(std::size_t block_index) const {
     return {.address = address,
@@ -119,6 +112,12 @@ class LeaseMap {
   void revoke_all_blocks();
 
  private:
+  struct BlockPosition {
+    AddressBlocks& address;
+    std::size_t index;
+  };
+
+  std::optional<BlockPosition> find_position(BlockKey key);
   void add_to_totals(BlockKey key, const Block& block);
   void remove_from_totals(BlockKey key, const Block& block);
   Status occupy_block(BlockKey key, const Block& block);

@@ -74,7 +74,9 @@ Status LeaseMap::import_host_blocks(const proto::HostBlocksSnapshot& snapshot,
       host_blocks_.contains(host_id)) {
     return make_error("snapshot has inconsistent arrays for host_id={}", snapshot.host_id());
   }
-  prefetch_blocks(snapshot.block_keys());
+  if (block_count != 0) {
+    host_blocks_[host_id].reserve(block_count + block_count / 8);
+  }
   std::uint64_t previous_lease_id = 0;
   for (int index = 0; index < block_count; ++index) {
     const BlockKey key = BlockKey::from_integer(snapshot.block_keys(index));

@@ -70,7 +70,7 @@ Pool PoolIndex::build_pool(const proto::Gateway& gateway) const {
     pool.addresses.push_back(blocks->address);
     pool.status.total_blocks += blocks->blocks.size();
     pool.status.free_blocks += blocks->blocks.size();
-    for (const Block& block : blocks->blocks) {
+    for (const Block& block : blocks->blocks.get_unordered_blocks()) {
       if (block.state != BlockState::Free) {
         count_blocks(pool.status, pool.shares[block.host_id], block.state, 1);
       }
