@@ -48,8 +48,9 @@ void StartupReporter::check_milestones() {
 
 void StartupReporter::report_milestone(const std::string& milestone, bool is_reached) {
   if (is_reached && !std::exchange(reached_milestones_[milestone], true)) {
-    spdlog::info("start-up: {} after {} ms", milestone,
-                 to_milliseconds(get_monotonic_time() - start_time_));
+    spdlog::info("start-up: {} after {} ms and {} full states to agents", milestone,
+                 to_milliseconds(get_monotonic_time() - start_time_),
+                 core_.get_statistics().agent_resync_count);
   }
 }
 

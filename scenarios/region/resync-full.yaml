@@ -1,5 +1,6 @@
-# Like resync.yaml, and half of the borders lose their disks. VMs are replaced while the hosts are
-# cut off, so that nearly every agent needs its complete configuration afterwards.
+# Like resync.yaml, and half of the borders lose their disks. While the hosts are cut off, a tenant
+# with a VM on every host loses its addresses. Neither digest of any agent matches afterwards, so
+# each needs its complete configuration and all of its leases.
 name: region-resync-full
 seed: 1
 duration: 14s
@@ -15,6 +16,7 @@ topology:
       vm_skew: 0.4
       addresses: [1, 8]
       gateway: {min_ports_per_vm: 576}
+    - {name: everywhere, count: 1, vms: 3000, addresses: 8}
 traffic:
   - name: tcp
     tenants: tenant
@@ -33,7 +35,7 @@ traffic:
     destinations: {count: 1}
 faults:
   - {at: 1s, action: partition, target: controller, count: all, from: [host], for: 4s}
-  - {at: 1500ms, action: replace_vms, tenants: tenant, count: 12000}
+  - {at: 1500ms, action: move_address, from_tenants: everywhere, to_tenants: tenant, count: 8}
   - {at: 4s, action: kill, target: controller, count: all, for: 2s}
   - {at: 4s, action: kill, target: border, count: 8, for: 2s, disk: empty}
 expect:
