@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "controller/leader/host_requests.h"
+#include "io/clock.h"
 
 namespace blocknat::controller {
 namespace {
@@ -15,9 +16,17 @@ constexpr int kShardIndexShift = 56;
 constexpr std::size_t kMaxEventsPerIteration = 24;
 /// Reports that nobody waits for wake the controller's loop at most this often.
 constexpr Duration kDeliveryInterval = 5ms;
+constexpr std::int64_t kSessionsPerPauseMillisecond = 80;
+constexpr Duration kMaxPause = 5ms;
+/// Longer than the commit of an urgent request.
+constexpr Duration kUnpausedPeriod = 10ms;
 /// An agent reports at least once a second.
 constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 10;
+
+bool is_awaited(const AgentEvent& event) {
+  return event.report && (is_urgent(*event.report) || !event.report->query_results().empty());
+}
 
 /// Keeps the parts of `replaced` that the next report does not repeat.
 void carry_over_fields(proto::AgentReport& replaced, proto::AgentReport& report) {
@@ -49,7 +58,10 @@ class AgentServer::Shard {
                                    }};
     BLOCKNAT_ASSIGN_OR_RETURN(listener, SessionListener::listen(loop_, tls, options, handlers));
     listener_ = std::move(listener);
-    thread_ = std::jthread([this] { loop_.run(); });
+    thread_ = std::jthread([this] {
+      pthread_setname_np(pthread_self(), "agent-sessions");
+      loop_.run_in_batches([this] { return get_pause(); });
+    });
     return {};
   }
 
@@ -76,11 +88,22 @@ class AgentServer::Shard {
     return session.get_id() | index_ << kShardIndexShift;
   }
 
+  /// A pause pays only with many sessions, and must not delay the answer to an awaited report.
+  Duration get_pause() const {
+    const auto session_count = static_cast<std::int64_t>(listener_->get_session_count());
+    return get_monotonic_time() < awaited_report_time_ + kUnpausedPeriod
+               ? 0s
+               : std::min<Duration>(session_count / kSessionsPerPauseMillisecond * 1ms, kMaxPause);
+  }
+
   void handle_message(Session& session, std::string_view bytes) {
     const PeerIdentity& peer = session.get_peer();
     AgentEvent event{.session_id = get_session_id(session), .host_name = peer.name};
     if (peer.role == Role::Agent &&
         event.report.emplace().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      if (is_awaited(event)) {
+        awaited_report_time_ = get_monotonic_time();
+      }
       server_.push_event(std::move(event));
     } else {
       spdlog::warn("closing the session of {} {}: port {} takes only agent reports",
@@ -91,6 +114,7 @@ class AgentServer::Shard {
 
   AgentServer& server_;
   std::size_t index_;
+  MonotonicTime awaited_report_time_;
   /// Used on the controller's loop only.
   std::vector<std::pair<std::uint64_t, std::string>> outbox_;
   EventLoop loop_;
@@ -127,8 +151,7 @@ void AgentServer::flush_updates() {
 }
 
 void AgentServer::push_event(AgentEvent event) {
-  const bool is_awaited =
-      event.report && (is_urgent(*event.report) || !event.report->query_results().empty());
+  const bool is_event_awaited = is_awaited(event);
   const std::scoped_lock lock(mutex_);
   const auto [entry, inserted] = events_.try_emplace(event.session_id);
   if (inserted) {
@@ -137,7 +160,7 @@ void AgentServer::push_event(AgentEvent event) {
     carry_over_fields(*entry->second.report, *event.report);
   }
   entry->second = std::move(event);
-  if (delivery_ == Delivery::Idle || (delivery_ == Delivery::Delayed && is_awaited)) {
+  if (delivery_ == Delivery::Idle || (delivery_ == Delivery::Delayed && is_event_awaited)) {
     delivery_ = Delivery::Immediate;
     loop_.post([this] { deliver_events(); });
   }

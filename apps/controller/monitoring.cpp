@@ -12,6 +12,8 @@ void collect_activity_metrics(const ControllerCore& core, const TransitionCounte
   const ControllerStatistics statistics = core.get_statistics();
   metrics.add_gauge("blocknat_controller_agent_sessions", "Agent sessions on this controller",
                     statistics.agent_session_count);
+  metrics.add_counter("blocknat_controller_agent_reports_total", "Reports received from agents",
+                      statistics.agent_report_count);
   metrics.add_counter("blocknat_controller_agent_resyncs_total", "Full states sent to agents",
                       statistics.agent_resync_count);
   metrics.add_counter("blocknat_controller_border_snapshots_total", "Snapshots sent to borders",

@@ -97,4 +97,8 @@ bool DemandReporter::has_grantable_demand() const {
   });
 }
 
+bool DemandReporter::has_urgent_demand() const {
+  return std::ranges::any_of(unsatisfied_demands_, &nat::GatewayDemand::is_urgent);
+}
+
 }  // namespace blocknat::agent

@@ -39,6 +39,7 @@ class DemandReporter {
   bool has_demand() const { return !unsatisfied_demands_.empty(); }
   /// Returns true if a gateway that has not denied this host has an unsatisfied demand.
   bool has_grantable_demand() const;
+  bool has_urgent_demand() const;
 
   const GrantLatencies& get_grant_latencies() const { return grant_latencies_; }
 

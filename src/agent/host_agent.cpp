@@ -271,12 +271,12 @@ bool HostAgent::has_request(MonotonicTime current_time) const {
 
 Duration HostAgent::get_report_interval(MonotonicTime current_time) const {
   if (has_request(current_time)) {
-    return kRequestRetryInterval;
+    return !is_registered() || demands_.has_urgent_demand() ? kRequestRetryInterval
+                                                            : kSlowRetryInterval;
   }
   const bool awaits_first_state = view_.get_revision() == Revision{};
   // The heartbeat precedes the longest interval, so an idle host wakes up once per heartbeat.
-  return demands_.has_demand() || awaits_first_state ? kDeniedRetryInterval
-                                                     : 2 * kHeartbeatInterval;
+  return demands_.has_demand() || awaits_first_state ? kSlowRetryInterval : 2 * kHeartbeatInterval;
 }
 
 MonotonicTime HostAgent::get_report_deadline() const {
@@ -313,7 +313,10 @@ void HostAgent::start_heartbeat(MonotonicTime current_time) {
                                 : std::clamp<Duration>(host_timeout / 5, 50ms, kHeartbeatInterval);
   // Keeping the phase keeps the hosts of a process spread out after a stall.
   next_heartbeat_time_ += interval * ((current_time - next_heartbeat_time_) / interval + 1);
-  report_interval_ = 0s;
+  // A recent report has served as this heartbeat.
+  if (current_time >= last_report_time_ + interval * 3 / 4) {
+    report_interval_ = 0s;
+  }
   const bool has_live_flows = translator_.get_counters().live_flow_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
 }

@@ -48,7 +48,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
  public:
   static constexpr Duration kHeartbeatInterval = 1s;
   static constexpr Duration kRequestRetryInterval = 100ms;
-  static constexpr Duration kDeniedRetryInterval = 250ms;
+  /// For a request that is denied, or that the leader may delay for a batch.
+  static constexpr Duration kSlowRetryInterval = 250ms;
   /// Bounds the report rate while demand changes with every batch of packets.
   static constexpr Duration kMinReportInterval = 1ms;
   static constexpr Duration kStatisticsInterval = 5s;

@@ -1,5 +1,7 @@
 #include "agent/lease_reconciler.h"
 
+#include <utility>
+
 namespace blocknat::agent {
 
 void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPosition revision,
@@ -19,7 +21,7 @@ void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPositio
                           current_time);
   } else if (is_new) {
     // No flow has ever used it.
-    released_ids_.insert(lease_id);
+    has_new_release_ |= released_ids_.insert(lease_id).second;
   } else {
     withdraw_lease(lease_id, current_time);
   }
@@ -45,13 +47,12 @@ void LeaseReconciler::withdraw_lease(LeaseId lease_id, MonotonicTime current_tim
 }
 
 bool LeaseReconciler::collect_releases() {
-  const std::size_t previous_count = released_ids_.size();
   for (const LeaseId lease_id : translator_.take_released_leases()) {
     if (leases_.contains(lease_id)) {
-      released_ids_.insert(lease_id);
+      has_new_release_ |= released_ids_.insert(lease_id).second;
     }
   }
-  return released_ids_.size() != previous_count;
+  return std::exchange(has_new_release_, false);
 }
 
 void LeaseReconciler::fill_report(proto::AgentReport& report) const {

@@ -53,6 +53,7 @@ class LeaseReconciler {
   std::map<LeaseId, HeldLease> leases_;
   /// A subset of the keys of `leases_`.
   std::set<LeaseId> released_ids_;
+  bool has_new_release_ = false;
 };
 
 }  // namespace blocknat::agent

@@ -21,6 +21,7 @@ namespace blocknat::controller {
 
 struct ControllerStatistics {
   std::size_t agent_session_count = 0;
+  std::uint64_t agent_report_count = 0;
   std::uint64_t agent_resync_count = 0;
   std::uint64_t border_snapshot_count = 0;
   std::uint64_t takeover_count = 0;
@@ -129,6 +130,7 @@ class ControllerCore : public ControlPlane {
   Revision announced_revision_;
   bool has_new_input_ = false;
   bool is_ready_ = false;
+  std::uint64_t agent_report_count_ = 0;
   std::uint64_t takeover_count_ = 0;
 };
 

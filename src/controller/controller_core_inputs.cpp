@@ -18,6 +18,7 @@ void ControllerCore::handle_agent_report(SessionId session_id, const std::string
                                          const proto::AgentReport& report,
                                          MonotonicTime current_time) {
   record_input(current_time);
+  ++agent_report_count_;
   for (const proto::AgentQueryResult& result : report.query_results()) {
     queries_.handle_agent_result(result);
   }

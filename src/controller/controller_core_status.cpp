@@ -17,6 +17,7 @@ std::optional<Duration> get_age(std::optional<MonotonicTime> time, MonotonicTime
 
 ControllerStatistics ControllerCore::get_statistics() const {
   return {.agent_session_count = agent_publisher_.get_session_count(),
+          .agent_report_count = agent_report_count_,
           .agent_resync_count = agent_publisher_.get_resync_count(),
           .border_snapshot_count = border_publisher_.get_sent_snapshot_count(),
           .takeover_count = takeover_count_};

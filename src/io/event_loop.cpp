@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <thread>
 
 #include "io/clock.h"
 
@@ -21,6 +22,15 @@ void EventLoop::run() {
   const auto work = asio::make_work_guard(*context_);
   context_->restart();
   context_->run();
+}
+
+void EventLoop::run_in_batches(const std::function<Duration()>& get_pause) {
+  const auto work = asio::make_work_guard(*context_);
+  context_->restart();
+  while (context_->run_one() != 0) {
+    context_->poll();
+    std::this_thread::sleep_for(get_pause());
+  }
 }
 
 bool EventLoop::run_until(const std::function<bool()>& predicate, Duration timeout) {

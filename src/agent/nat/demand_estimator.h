@@ -51,7 +51,15 @@ class DemandEstimator {
     return kMinHeadroom + std::max(burst, horizon == Horizon::Trend ? trend : 0);
   }
 
+  /// Returns the ports that the current rate consumes before a batched grant could arrive. A few
+  /// connections in one half-life are no evidence of a rate.
+  std::uint32_t get_urgent_headroom(MonotonicTime current_time) const {
+    const std::uint32_t count = burst_counter_.get_count(current_time);
+    return count < kMinBurstCount ? count : get_headroom(current_time, Horizon::Burst);
+  }
+
  private:
+  static constexpr std::uint32_t kMinBurstCount = 6;
   static constexpr std::uint32_t kMinHeadroom = 12;
   static constexpr std::uint32_t kBurstFactor = 8;
   static constexpr std::uint32_t kTrendFactor = 2;

@@ -40,6 +40,16 @@ std::int64_t predict_port_demand(const Pool& pool, MonotonicTime current_time, H
   return pool.busiest_port_demand + headroom;
 }
 
+/// Returns whether the usable ports will not last until a batched grant arrives.
+bool is_exhaustion_imminent(const Pool& pool, MonotonicTime current_time) {
+  std::int64_t port_count = predict_port_demand(pool, current_time, Horizon::Burst);
+  if (!pool.status.is_under_pressure) {
+    port_count = std::min(
+        port_count, pool.busiest_port_demand + pool.estimator.get_urgent_headroom(current_time));
+  }
+  return to_block_count(pool, port_count) > pool.blocks.get_usable_block_count();
+}
+
 void schedule_evaluation(TranslatorState& state, const Pool& pool) {
   const bool is_prompt = pool.status.is_under_pressure ||
                          pool.blocks.get_block_count() != pool.blocks.get_usable_block_count();
@@ -77,9 +87,7 @@ void update_demand(TranslatorState& state, Pool& pool) {
     pool.window_start = current_time;
   }
   demand.required_block_count = to_block_count(pool, required_ports);
-  demand.is_urgent = has_shortage ||
-                     to_block_count(pool, predict_port_demand(pool, current_time, Horizon::Burst)) >
-                         pool.blocks.get_usable_block_count();
+  demand.is_urgent = has_shortage || is_exhaustion_imminent(pool, current_time);
   demand.leased_block_count = pool.blocks.get_active_block_count();
   // A demand that the blocks on hand satisfy, before and after, is no news to the control plane.
   const bool is_unsatisfied = demand.desired_block_count > demand.leased_block_count ||
@@ -156,7 +164,10 @@ void record_busiest_connection(TranslatorState& state, Pool& pool) {
   const MonotonicTime current_time = state.clock.get_current_time();
   pool.estimator.record_connection(current_time);
   const std::int64_t block_size = pool.config.block_size;
-  if (predict_port_demand(pool, current_time, Horizon::Trend) >
+  const bool becomes_urgent = pool.demand.desired_block_count > pool.demand.leased_block_count &&
+                              !pool.demand.is_urgent && is_exhaustion_imminent(pool, current_time);
+  if (becomes_urgent ||
+      predict_port_demand(pool, current_time, Horizon::Trend) >
           pool.window_block_count * block_size ||
       pool.busiest_port_demand > pool.demand.required_block_count * block_size) {
     update_demand(state, pool);

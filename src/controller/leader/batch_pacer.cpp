@@ -6,27 +6,43 @@ namespace blocknat::controller {
 namespace {
 
 constexpr Duration kWindow = 1s;
-constexpr Duration kMaxInterval = 30ms;
-constexpr std::int64_t kUnpacedGatewayCount = 64;
-constexpr Duration kIntervalPerGateway = 150us;
+
+constexpr std::int64_t kUnpacedUrgentGatewayCount = 64;
+constexpr Duration kUrgentIntervalPerGateway = 150us;
+constexpr Duration kMaxUrgentInterval = 30ms;
+
+constexpr Duration kIntervalPerGateway = 1ms;
+/// Agents request 2 to 4 s ahead of need, and repeat such a request after 250 ms.
+constexpr Duration kMaxInterval = 150ms;
 
 }  // namespace
 
-void BatchPacer::record_demand(GatewayId gateway_id, MonotonicTime current_time) {
+std::int64_t BatchPacer::GatewayCounter::get_count() const {
+  return static_cast<std::int64_t>(std::max(previous_count, gateway_ids.size()));
+}
+
+void BatchPacer::record_demand(GatewayId gateway_id, bool is_urgent, MonotonicTime current_time) {
   if (const Duration elapsed = current_time - window_start_time_; elapsed >= kWindow) {
-    previous_gateway_count_ = elapsed < 2 * kWindow ? window_gateways_.size() : 0;
-    window_gateways_.clear();
+    for (GatewayCounter* counter : {&requesting_gateways_, &urgent_gateways_}) {
+      counter->previous_count = elapsed < 2 * kWindow ? counter->gateway_ids.size() : 0;
+      counter->gateway_ids.clear();
+    }
     window_start_time_ = current_time;
   }
-  window_gateways_.insert(gateway_id);
+  requesting_gateways_.gateway_ids.insert(gateway_id);
+  if (is_urgent) {
+    urgent_gateways_.gateway_ids.insert(gateway_id);
+  }
 }
 
 MonotonicTime BatchPacer::get_next_entry_time(bool is_urgent) const {
-  const auto gateway_count =
-      static_cast<std::int64_t>(std::max(previous_gateway_count_, window_gateways_.size()));
-  const Duration urgent_interval = std::clamp<Duration>(
-      (gateway_count - kUnpacedGatewayCount) * kIntervalPerGateway, 0s, kMaxInterval);
-  return entry_time_ + (is_urgent ? urgent_interval : kMaxInterval);
+  if (is_urgent) {
+    const std::int64_t paced_count = urgent_gateways_.get_count() - kUnpacedUrgentGatewayCount;
+    return entry_time_ +
+           std::clamp<Duration>(paced_count * kUrgentIntervalPerGateway, 0s, kMaxUrgentInterval);
+  }
+  return entry_time_ + std::clamp(requesting_gateways_.get_count() * kIntervalPerGateway,
+                                  kMaxUrgentInterval, kMaxInterval);
 }
 
 }  // namespace blocknat::controller

@@ -18,7 +18,7 @@ Leader::Leader(const Dependencies& dependencies)
 
 void Leader::add_host_request(proto::HostRequest request, MonotonicTime current_time) {
   for (const proto::BlockDemand& demand : request.report().demands()) {
-    pacer_.record_demand(GatewayId(demand.gateway_id()), current_time);
+    pacer_.record_demand(GatewayId(demand.gateway_id()), demand.urgent(), current_time);
   }
   host_requests_.add_request(std::move(request));
 }

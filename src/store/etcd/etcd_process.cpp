@@ -81,7 +81,8 @@ Result<ChildProcess> start_etcd(const StoreOptions& options, const fs::path& mem
       "--ignore-environment",
       "--chdir=" + member_directory.parent_path().native(),
       fmt::format("PATH={}", search_path == nullptr ? "/usr/bin" : search_path),
-      "GOMAXPROCS=4",
+      // One append is in flight at a time, so more threads only add wake-ups.
+      "GOMAXPROCS=2",
 #ifdef __aarch64__
       "ETCD_UNSUPPORTED_ARCH=arm64",
 #endif
@@ -101,6 +102,8 @@ Result<ChildProcess> start_etcd(const StoreOptions& options, const fs::path& mem
       // A cold start replays the entries since the last snapshot.
       "--snapshot-count=1000",
       "--max-snapshots=3",
+      // Each database commit costs two fsyncs. Durability comes from the write-ahead log.
+      "--backend-batch-interval=1s",
       "--max-wals=3",
       "--max-request-bytes=10000000",
       "--quota-backend-bytes=8589934592",
