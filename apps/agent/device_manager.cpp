@@ -1,5 +1,6 @@
 #include "apps/agent/device_manager.h"
 
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
@@ -261,6 +262,7 @@ void DeviceManager::open_device(Device& device) {
   device.error.clear();
   device.interface = std::move(*interface);
   EthernetPort* port = device.interface.port.get();
+  provide_segment_sizes(device);
   attach_fast_path(device);
   device.packet_watcher.emplace(loop_, port->get_descriptor(),
                                 [this, &device] { receive_packets(device); });
@@ -268,6 +270,25 @@ void DeviceManager::open_device(Device& device) {
     device.arp_watcher.emplace(loop_, port->get_arp_descriptor(),
                                [port] { port->answer_arp_requests(); });
   }
+}
+
+void DeviceManager::provide_segment_sizes(const Device& device) {
+  using fastpath::SegmentSizeRecorder;
+  const auto& [link, port] = device.interface;
+  if (!SegmentSizeRecorder::is_required(link.interface_index)) {
+    return;
+  }
+  if (!segment_size_recorder_) {
+    Result<SegmentSizeRecorder> recorder = SegmentSizeRecorder::start();
+    if (!recorder) {
+      spdlog::warn("vm={} cannot use UDP segmentation offload: {}", device.vm.name(),
+                   recorder.error().message);
+      return;
+    }
+    segment_size_recorder_ = std::move(*recorder);
+  }
+  port->set_segment_size_lookup(std::bind_front(&SegmentSizeRecorder::find_segment_size,
+                                                &*segment_size_recorder_, link.interface_index));
 }
 
 void DeviceManager::close_device(Device& device) {
@@ -311,7 +332,7 @@ void DeviceManager::watch_links() {
   if (link_watcher_) {
     return;
   }
-  Result<FileDescriptor> descriptor = open_link_notifications();
+  Result<FileDescriptor> descriptor = open_routing_notifications(RTMGRP_LINK);
   if (!descriptor) {
     spdlog::warn(descriptor.error().message);
     reconcile_timer_.set_timeout(kRetryInterval);
@@ -319,7 +340,7 @@ void DeviceManager::watch_links() {
   }
   link_notifications_ = std::move(*descriptor);
   link_watcher_.emplace(loop_, link_notifications_.get(), [this] {
-    discard_link_notifications(link_notifications_.get());
+    discard_routing_notifications(link_notifications_.get());
     reconcile_devices();
   });
 }

@@ -9,6 +9,7 @@
 #include "apps/agent/send_workers.h"
 #include "base/ids.h"
 #include "fastpath/agent/agent_fast_path.h"
+#include "fastpath/segment_size_recorder.h"
 #include "io/device/ethernet_port.h"
 #include "io/device/netlink.h"
 #include "io/event_loop.h"
@@ -68,6 +69,7 @@ class DeviceManager {
   void attach_fast_path(const Device& device);
   void detach_fast_path(const Device& device);
   void open_device(Device& device);
+  void provide_segment_sizes(const Device& device);
   void close_device(Device& device);
   void report_loss(Device& device) const;
   void receive_packets(Device& device);
@@ -79,6 +81,7 @@ class DeviceManager {
   SendWorkers& workers_;
   Handlers handlers_;
   fastpath::AgentFastPath* fast_path_ = nullptr;
+  std::optional<fastpath::SegmentSizeRecorder> segment_size_recorder_;
   boost::unordered_flat_map<VmId, std::unique_ptr<Device>> devices_;
   std::map<VmId, proto::HandoverDevice> inherited_devices_;
   PacketArena send_arena_;

@@ -21,3 +21,5 @@ blocknat_add_library(fastpath SUBDIRECTORIES agent border
 target_include_directories(blocknat_fastpath PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 blocknat_add_bpf_program(agent)
 blocknat_add_bpf_program(border)
+blocknat_add_bpf_program(dispatch)
+blocknat_add_bpf_program(segment_size)

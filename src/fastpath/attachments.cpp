@@ -1,18 +1,31 @@
 #include "fastpath/attachments.h"
 
 #include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+#include <linux/rtnetlink.h>
 #include <spdlog/spdlog.h>
 
 #include "fastpath/routes.h"
+#include "io/clock.h"
+#include "io/device/netlink.h"
 
 namespace blocknat::fastpath {
+namespace {
+
+/// Lets a program that replaces a qdisc in two steps finish first.
+constexpr Duration kRestoreDelay = 500ms;
+
+bool has_tcx() {
+  std::uint32_t program_count = 0;
+  return bpf_prog_query(kLoopbackIndex, static_cast<bpf_attach_type>(Hook::Ingress), 0, nullptr,
+                        nullptr, &program_count) == 0;
+}
+
+}  // namespace
 
 Status Attachments::check_kernel_support() {
-  std::uint32_t program_count = 0;
-  if (bpf_prog_query(kLoopbackIndex, static_cast<bpf_attach_type>(Hook::Ingress), 0, nullptr,
-                     nullptr, &program_count) != 0) {
-    return make_system_error(
-        "cannot query tcx attachments, which needs Linux 6.6 and CAP_NET_ADMIN");
+  if (libbpf_probe_bpf_prog_type(BPF_PROG_TYPE_SCHED_CLS, nullptr) != 1) {
+    return make_error("cannot load tc programs, which needs CAP_BPF and CAP_NET_ADMIN");
   }
   return {};
 }
@@ -29,14 +42,13 @@ void Attachments::attach_program(int program_descriptor, unsigned interface_inde
     if (!is_new) {
       return;
     }
-    entry->second.reset(bpf_link_create(program_descriptor, static_cast<int>(interface_index),
-                                        static_cast<bpf_attach_type>(hook), nullptr));
-    if (!entry->second.is_valid()) {
-      spdlog::warn(
-          make_system_error("cannot attach the fast path to interface_index={}", interface_index)
-              .value()
-              .message);
-    } else if (on_attached) {
+    Result<Link> link = create_link(program_descriptor, interface_index, hook);
+    if (!link) {
+      spdlog::warn("cannot attach the fast path: {}", link.error().message);
+      return;
+    }
+    entry->second = std::move(*link);
+    if (on_attached) {
       on_attached();
     }
   });
@@ -50,6 +62,45 @@ void Attachments::detach_program(unsigned interface_index,
     }
     links_.erase(interface_index);
   });
+}
+
+Result<Attachments::Link> Attachments::create_link(int program_descriptor, unsigned interface_index,
+                                                   Hook hook) {
+  if (!has_tcx()) {
+    BLOCKNAT_RETURN_IF_ERROR(watch_filters());
+    BLOCKNAT_ASSIGN_OR_RETURN(filter,
+                              ClsactFilter::attach(program_descriptor, interface_index, hook));
+    return Link{.filter = std::move(filter)};
+  }
+  FileDescriptor link(bpf_link_create(program_descriptor, static_cast<int>(interface_index),
+                                      static_cast<bpf_attach_type>(hook), nullptr));
+  if (!link.is_valid()) {
+    return make_system_error("cannot create a tcx link on interface_index={}", interface_index);
+  }
+  return Link{.tcx_link = std::move(link)};
+}
+
+Status Attachments::watch_filters() {
+  if (tc_watcher_) {
+    return {};
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(descriptor, open_routing_notifications(RTMGRP_TC));
+  tc_notifications_ = std::move(descriptor);
+  tc_watcher_.emplace(loop_, tc_notifications_.get(), [this] {
+    discard_routing_notifications(tc_notifications_.get());
+    restore_time_ = std::min(restore_time_, get_monotonic_time() + kRestoreDelay);
+    restore_timer_.set_deadline(restore_time_);
+  });
+  return {};
+}
+
+void Attachments::restore_filters() {
+  restore_time_ = kNoDeadline;
+  for (const auto& [interface_index, link] : links_) {
+    if (const Status status = link.filter ? link.filter->ensure_attached() : Status(); !status) {
+      spdlog::warn("cannot restore the fast path: {}", status.error().message);
+    }
+  }
 }
 
 }  // namespace blocknat::fastpath

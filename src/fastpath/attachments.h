@@ -1,27 +1,26 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "base/result.h"
+#include "fastpath/clsact_filter.h"
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
 
 namespace blocknat::fastpath {
 
-/// The values of BPF_TCX_INGRESS and BPF_TCX_EGRESS, which headers before Linux 6.6 lack.
-enum class Hook : unsigned { Ingress = 46, Egress = 47 };
-
 /// Attaches tc programs to interfaces, at most one to each.
 ///
-/// Each attachment is a tcx link, which the kernel removes when its descriptor closes. The programs
-/// of a dead daemon therefore never forward (S7, S8, S9).
+/// Each attachment is a tcx link, which the kernel removes when its descriptor closes, or before
+/// Linux 6.6 a ClsactFilter. The programs of a dead daemon therefore never forward (S7, S8, S9).
 ///
 /// A change waits for an RCU grace period, so changes are applied in order on another thread.
 /// Packets take the user-space path until a program is attached, or if attaching fails.
 class Attachments {
  public:
-  /// Fails if the kernel has no tcx.
+  /// Fails if this process cannot load tc programs.
   static Status check_kernel_support();
 
   Attachments() = default;
@@ -36,9 +35,24 @@ class Attachments {
   void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {});
 
  private:
+  /// At most one member is set.
+  struct Link {
+    FileDescriptor tcx_link;
+    std::unique_ptr<ClsactFilter> filter;
+  };
+
+  Result<Link> create_link(int program_descriptor, unsigned interface_index, Hook hook);
+  /// Restores the filters that another program deletes, as libvirt does when it sets a bandwidth.
+  Status watch_filters();
+  void restore_filters();
+
   /// Keyed by interface index. Only `thread_` uses it.
-  std::map<unsigned, FileDescriptor> links_;
+  std::map<unsigned, Link> links_;
   EventLoop loop_;
+  FileDescriptor tc_notifications_;
+  std::optional<ReadWatcher> tc_watcher_;
+  MonotonicTime restore_time_ = kNoDeadline;
+  Timer restore_timer_{loop_, [this] { restore_filters(); }};
   std::thread thread_{[this] { loop_.run(); }};
 };
 

@@ -9,7 +9,7 @@ void add_mode_option(CLI::App& app, Mode& mode) {
       {"auto", Mode::Auto}, {"on", Mode::On}, {"off", Mode::Off}};
   app.add_option_function<std::string>(
          "--fast-path", [&mode](const std::string& name) { mode = kModes.at(name); },
-         "Forward in the kernel (Linux 6.6 or later); auto falls back to user space")
+         "Forward in the kernel (Linux 6.1 or later); auto falls back to user space")
       ->transform(CLI::IsMember(kModes, CLI::ignore_case))
       ->default_str("auto");
 }

@@ -66,11 +66,12 @@ std::optional<LinkProperties> query_link(unsigned interface_index) {
   const nlmsghdr* link = request.get_message();
   const nlattr* kind =
       find_nested_attribute(find_attribute<ifinfomsg>(link, IFLA_LINKINFO), IFLA_INFO_KIND);
+  const bool is_veth = kind != nullptr && std::string_view(mnl_attr_get_str(kind)) == "veth";
   return LinkProperties{
       .mtu = read_number(find_attribute<ifinfomsg>(link, IFLA_MTU)),
       .is_ethernet = get_body<ifinfomsg>(link).ifi_type == ARPHRD_ETHER,
-      .has_remote_peer = kind != nullptr && std::string_view(mnl_attr_get_str(kind)) == "veth" &&
-                         find_attribute<ifinfomsg>(link, IFLA_LINK_NETNSID) != nullptr};
+      .is_veth = is_veth,
+      .has_remote_peer = is_veth && find_attribute<ifinfomsg>(link, IFLA_LINK_NETNSID) != nullptr};
 }
 
 std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> address) {

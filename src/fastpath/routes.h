@@ -23,6 +23,7 @@ inline BigEndian<std::uint16_t> to_wire(std::uint16_t port) {
 struct LinkProperties {
   unsigned mtu = 0;
   bool is_ethernet = false;
+  bool is_veth = false;
   /// A veth whose peer is in another network namespace.
   bool has_remote_peer = false;
 };

@@ -21,7 +21,10 @@ template <typename Bytes, typename Visitor>
 uint8_t parse_syn_options(const Bytes& tcp_header, uint32_t header_length,
                           Visitor visit_segment_size) {
   uint8_t window_scale = kNoWindowScale;
-  for (uint32_t offset = sizeof(TcpHeader); offset + 1 < header_length;) {
+  // The BPF verifier of Linux 6.1 needs the constant bound.
+  constexpr uint32_t kMaxHeaderLength = 60;
+  for (uint32_t offset = sizeof(TcpHeader);
+       offset < kMaxHeaderLength && offset + 1 < header_length;) {
     const uint8_t kind = tcp_header[offset];
     if (kind == kTcpOptionNoOperation) {
       ++offset;

@@ -1,10 +1,14 @@
 #include "io/device/device_port.h"
 
+#include <linux/if_packet.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cerrno>
+
+#include "io/socket.h"
+#include "packet/headers.h"
 
 namespace blocknat {
 namespace {
@@ -51,10 +55,9 @@ std::span<const std::span<std::uint8_t>> DevicePort::receive_packets() {
   arena_.clear();
   for (std::size_t count = 0;
        count < kReceiveBatchSize && arena_.get_free_space().size() >= kSpacePerFrame; ++count) {
-    const ssize_t size = read(descriptor_.get(), arena_.get_free_space().data(), kMaxFrameSize);
+    const ssize_t size = read_frame(arena_.get_free_space().data());
     if (size < 0 && errno == EINVAL) {
-      // The kernel has dropped a frame whose offload it cannot describe: before Linux 6.2, UDP
-      // segmentation from a veth.
+      // The kernel has dropped a frame whose offload it cannot describe.
       ++counters_.malformed_count;
       continue;
     }
@@ -80,6 +83,33 @@ std::size_t DevicePort::discard_queued() {
     ++count;
   }
   return count;
+}
+
+ssize_t DevicePort::read_frame(std::uint8_t* buffer) {
+  const int descriptor = descriptor_.get();
+  // A read discards a frame that the kernel cannot describe, and a peek does not.
+  if (!find_segment_size_ || recv(descriptor, buffer, sizeof(OffloadHeader), MSG_PEEK) >= 0) {
+    return read(descriptor, buffer, kMaxFrameSize);
+  }
+  if (errno != EINVAL) {
+    return -1;
+  }
+  std::uint8_t* frame = buffer + sizeof(OffloadHeader);
+  set_socket_option(descriptor, SOL_PACKET, PACKET_VNET_HDR, 0);
+  const ssize_t size = read(descriptor, frame, kMaxFrameSize - sizeof(OffloadHeader));
+  set_socket_option(descriptor, SOL_PACKET, PACKET_VNET_HDR, 1);
+  const std::size_t link_header_size = get_link_header().size();
+  if (size < static_cast<ssize_t>(link_header_size + sizeof(Ipv4Header))) {
+    return -1;
+  }
+  const std::span bytes(frame, size);
+  view_header<OffloadHeader>(buffer) = {
+      .flags = OffloadHeader::kNeedsChecksum,
+      .segmentation = OffloadHeader::kSegmentUdp,
+      .segment_size = find_segment_size_(bytes),
+      .checksum_start = static_cast<std::uint16_t>(
+          link_header_size + find_segmented_udp_header(bytes.subspan(link_header_size)))};
+  return static_cast<ssize_t>(sizeof(OffloadHeader)) + size;
 }
 
 void DevicePort::add_frame(std::span<std::uint8_t> bytes) {

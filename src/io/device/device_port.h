@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "io/device/offload.h"
@@ -24,9 +25,15 @@ std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_hea
 /// one system call carries up to 64 KiB. send_packets may modify the packets.
 class DevicePort : public PacketPort {
  public:
+  /// Returns the segment size of a large UDP frame, or 0.
+  using SegmentSizeLookup = std::function<std::uint16_t(std::span<const std::uint8_t> frame)>;
+
   int get_descriptor() const override { return descriptor_.get(); }
   std::span<const std::span<std::uint8_t>> receive_packets() override;
   void send_packets(std::span<const std::span<std::uint8_t>> packets) override;
+
+  /// For a packet socket whose kernel cannot describe UDP segmentation offload.
+  void set_segment_size_lookup(SegmentSizeLookup lookup) { find_segment_size_ = std::move(lookup); }
 
   /// Drops the frames that are queued for reception and returns their number.
   std::size_t discard_queued();
@@ -43,9 +50,12 @@ class DevicePort : public PacketPort {
   virtual bool accept_frame(std::span<const std::uint8_t> frame) = 0;
 
  private:
+  /// Like read(2), with kMaxFrameSize bytes at `buffer`.
+  ssize_t read_frame(std::uint8_t* buffer);
   void add_frame(std::span<std::uint8_t> bytes);
 
   FileDescriptor descriptor_;
+  SegmentSizeLookup find_segment_size_;
   PacketArena arena_;
   std::vector<std::span<std::uint8_t>> received_;
   bool is_deleted_ = false;

@@ -79,16 +79,16 @@ Status add_interface_address(unsigned interface_index, Ipv4Address address,
   return {};
 }
 
-Result<FileDescriptor> open_link_notifications() {
+Result<FileDescriptor> open_routing_notifications(std::uint32_t groups) {
   FileDescriptor descriptor = open_routing_socket();
-  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK};
+  const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = groups};
   if (bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return make_system_error("cannot subscribe to interface changes");
+    return make_system_error("cannot subscribe to netlink groups={:#x}", groups);
   }
   return descriptor;
 }
 
-void discard_link_notifications(int descriptor) {
+void discard_routing_notifications(int descriptor) {
   while (recv(descriptor, nullptr, 0, 0) >= 0 || errno == ENOBUFS) {
   }
 }

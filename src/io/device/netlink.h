@@ -31,9 +31,9 @@ Status add_local_bridge_address(unsigned port_index, const MacAddress& mac_addre
 Status add_interface_address(unsigned interface_index, Ipv4Address address,
                              std::uint8_t prefix_length);
 
-/// Returns a descriptor that becomes readable when any interface appears, changes or disappears.
-Result<FileDescriptor> open_link_notifications();
-/// Discards the notifications that are queued on a descriptor from open_link_notifications.
-void discard_link_notifications(int descriptor);
+/// Returns a descriptor that becomes readable after any change in the RTMGRP_* `groups`.
+Result<FileDescriptor> open_routing_notifications(std::uint32_t groups);
+/// Discards the notifications that are queued on a descriptor from open_routing_notifications.
+void discard_routing_notifications(int descriptor);
 
 }  // namespace blocknat

@@ -38,6 +38,10 @@ inline constexpr std::size_t kMaxExpandedSize = 192 << 10;
 [[nodiscard]] bool expand_packet(const OffloadHeader& header, std::span<std::uint8_t> packet,
                                  PacketArena& arena, std::vector<std::span<std::uint8_t>>& output);
 
+/// Returns the offset of the UDP header that a large UDP `packet` is segmented by: the one inside
+/// its tunnel if it has one, and otherwise its own. `packet` has at least 20 bytes.
+std::size_t find_segmented_udp_header(std::span<std::uint8_t> packet);
+
 /// Each merged segment takes one of the 1,024 buffers that writev accepts.
 inline constexpr std::size_t kMaxMergedCount = 128;
 

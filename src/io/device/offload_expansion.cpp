@@ -206,4 +206,17 @@ bool expand_packet(const OffloadHeader& header, Packet packet, PacketArena& aren
   }
 }
 
+std::size_t find_segmented_udp_header(Packet packet) {
+  constexpr std::size_t kMaxHeaderSize = 384;
+  const std::size_t outer_header_size = view_header<Ipv4Header>(packet.data()).get_header_length();
+  for (std::size_t offset = outer_header_size;
+       offset + sizeof(UdpHeader) <= std::min(packet.size(), kMaxHeaderSize); offset += 2) {
+    if (offset + view_header<UdpHeader>(&packet[offset]).length.get() == packet.size() &&
+        find_tunneled_header(packet, outer_header_size, offset, IpProtocol::Udp)) {
+      return offset;
+    }
+  }
+  return outer_header_size;
+}
+
 }  // namespace blocknat

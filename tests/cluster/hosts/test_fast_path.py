@@ -5,7 +5,7 @@ import socket
 
 import pytest
 
-from dev_cluster import wait_until
+from dev_cluster import KERNEL_VERSION, wait_until
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
 PACKETS = "blocknat_fast_path_packets_total"
@@ -66,6 +66,11 @@ def receives_token(receiver, token):
         return False
 
 
+def move_vm_to_bridge(cluster):
+    cluster.run_in("host-0", "ip", "-batch", "-", input="link add shop up type bridge\nlink set vnet0 master shop")
+    wait_until(lambda: (cluster.log_directory / "host-0.log").read_text().count("vm=vm-0 attached") == 2)
+
+
 def list_lease_ids(cluster, host_name, state="leased"):
     return {lease["id"] for lease in cluster.get_json("get", "leases")["leases"]
             if lease["host"] == host_name and lease["state"] == state}
@@ -76,8 +81,7 @@ def test_connection_continues_while_both_daemons_are_paused(start_cluster, attac
     cluster = start_cluster("--underlay-mtu=1500")
     vm_name, host_name = ("vm-1", "host-1") if attachment == "tap" else ("vm-0", "host-0")
     if attachment == "bridge_port":
-        cluster.run_in("host-0", "ip", "-batch", "-", input="link add shop up type bridge\nlink set vnet0 master shop")
-        wait_until(lambda: (cluster.log_directory / "host-0.log").read_text().count("vm=vm-0 attached") == 2)
+        move_vm_to_bridge(cluster)
     UdpFlow(cluster)
     [pair] = TcpServer(cluster).open_pairs(vm_name)
     wait_until(lambda: assert_connected(pair) or cluster.get_metric(host_name, PACKETS, direction="outbound"))
@@ -91,8 +95,7 @@ def test_connection_continues_while_both_daemons_are_paused(start_cluster, attac
 
 def test_bridge_port_sends_each_packet_once(start_cluster):
     cluster = start_cluster()
-    cluster.run_in("host-0", "ip", "-batch", "-", input="link add shop up type bridge\nlink set vnet0 master shop")
-    wait_until(lambda: (cluster.log_directory / "host-0.log").read_text().count("vm=vm-0 attached") == 2)
+    move_vm_to_bridge(cluster)
     flow = UdpFlow(cluster)
     sizes = [1, 2, 3, 4000]  # The fragments take the user-space path.
 
@@ -102,6 +105,18 @@ def test_bridge_port_sends_each_packet_once(start_cluster):
     flow.server.settimeout(10)
     received_sizes = (size for size in iter(lambda: len(flow.server.recv(5000)), None) if size in sizes)
     assert [next(received_sizes) for _ in sizes] == sizes
+
+
+@pytest.mark.skipif(KERNEL_VERSION >= (6, 6), reason="a tcx link needs no qdisc")
+def test_filter_returns_after_its_qdisc_is_replaced(start_cluster):
+    cluster = start_cluster()
+    move_vm_to_bridge(cluster)
+    UdpFlow(cluster)
+
+    cluster.run_in("host-0", "tc", "-batch", "-", input="qdisc delete dev vnet0 clsact\nqdisc add dev vnet0 ingress")
+
+    wait_until(lambda: "blocknat" in cluster.run_in("host-0", "tc", "filter", "show", "dev", "vnet0", "ingress").stdout)
+    UdpFlow(cluster)
 
 
 @pytest.mark.parametrize("role", ["agent", "border"])

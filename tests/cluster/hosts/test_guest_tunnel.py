@@ -1,5 +1,6 @@
 """A VM's own VXLAN tunnel, whose inner checksums and segmentation a veth leaves to the receiver."""
 
+import os
 import socket
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from tcp_pairs import SERVER_ADDRESS, assert_bulk_transfer_is_intact
 
 TUNNEL_PORT = 4789
+UDP_SEGMENT = 103
 # The addresses of the VM and of the server.
 OVERLAY_ADDRESSES = {socket.AF_INET: ("192.168.9.1", "192.168.9.2"), socket.AF_INET6: ("fd00:9::1", "fd00:9::2")}
 
@@ -40,6 +42,11 @@ def assert_datagrams_are_intact(cluster, family):
         client.sendto(b"request", server.getsockname())
         server.sendto(*server.recvfrom(100))
         assert client.recv(100) == b"request"
+
+        client.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1000)
+        segments = [os.urandom(size) for size in (1000, 1000, 5)]
+        client.sendto(b"".join(segments), server.getsockname())
+        assert [server.recv(4000) for _ in segments] == segments
 
 
 def assert_stream_is_intact(cluster, family):

@@ -13,7 +13,7 @@ import threading
 
 import pytest
 
-from dev_cluster import KERNEL_VERSION, wait_until
+from dev_cluster import wait_until
 
 SERVER_ADDRESS = "198.51.100.1"
 PUBLIC_ADDRESS = "203.0.113.1"
@@ -116,7 +116,7 @@ def test_bridge_ports_keep_east_west_traffic_and_see_no_translated_traffic_of_ot
 
 
 @pytest.mark.parametrize("index, interface", [(1, "port6"), (2, "tap:nat6")])
-def test_segmented_udp_is_delivered_or_counted(cluster, index, interface):
+def test_segmented_udp_is_delivered(cluster, index, interface):
     vm_name = f"segmenting-{index}"
     declare_vm(cluster, vm_name, f"10.0.6.{index}", interface)
     wait_for_page(cluster, vm_name)
@@ -128,10 +128,7 @@ def test_segmented_udp_is_delivered_or_counted(cluster, index, interface):
 
     client.sendto(b"".join(segments), server.getsockname())
 
-    if KERNEL_VERSION < (6, 2) and not interface.startswith("tap:"):
-        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_drops_total", reason="malformed_offload") == 1)
-    else:
-        assert [server.recv(4000) for _ in segments] == segments
+    assert [server.recv(4000) for _ in segments] == segments
 
 
 def test_new_interface_with_same_name_gets_no_reply_of_old_one(cluster):

@@ -9,8 +9,8 @@ from endpoints import REGION_PATH, Endpoints
 @pytest.fixture(scope="session", params=["on", "off"], ids=["kernel", "user-space"])
 def region_arguments(request):
     """The `dev up` arguments for region.yaml. Every test runs on both packet paths."""
-    if request.param == "on" and KERNEL_VERSION < (6, 6):
-        pytest.skip("the fast path requires Linux 6.6")
+    if request.param == "on" and KERNEL_VERSION < (6, 1):
+        pytest.skip("the fast path requires Linux 6.1")
     return ("--hosts", 2, "--borders", 3, "-f", REGION_PATH,
             *(f"--{daemon}-argument=--fast-path={request.param}" for daemon in ["agent", "border"]))
 

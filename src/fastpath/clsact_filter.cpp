@@ -1,0 +1,83 @@
+#include "fastpath/clsact_filter.h"
+
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+
+#include <cstring>
+
+#include "base/hash.h"
+
+namespace blocknat::fastpath {
+namespace {
+
+alignas(8) constexpr std::uint8_t kObjectFile[] = {
+#include "dispatch_program.o.inc"
+};
+
+/// One priority has one kind of filter, so this is a value that other programs are unlikely to use.
+/// It precedes the filters that got an automatic priority.
+constexpr std::uint32_t kPriority = 0x62;
+
+/// The arguments of libbpf's tc functions, which reject nonzero padding.
+struct FilterRequest {
+  FilterRequest(unsigned interface_index, Hook direction, std::uint32_t handle) {
+    std::memset(&hook, 0, sizeof hook);
+    hook.sz = sizeof hook;
+    hook.ifindex = static_cast<int>(interface_index);
+    hook.attach_point = direction == Hook::Ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS;
+    std::memset(&options, 0, sizeof options);
+    options.sz = sizeof options;
+    options.handle = handle;
+    options.priority = kPriority;
+  }
+
+  bpf_tc_hook hook{};
+  bpf_tc_opts options{};
+};
+
+/// An agent and a border may share an interface, so each program name has its own handle.
+std::uint32_t compute_handle(int program_descriptor) {
+  bpf_prog_info info{};
+  std::uint32_t size = sizeof info;
+  bpf_obj_get_info_by_fd(program_descriptor, &info, &size);
+  return static_cast<std::uint32_t>(hash_bytes(std::string_view(info.name))) | 1U;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<ClsactFilter>> ClsactFilter::attach(int program_descriptor,
+                                                           unsigned interface_index, Hook hook) {
+  BLOCKNAT_ASSIGN_OR_RETURN(dispatcher, BpfObject::load(kObjectFile, {}));
+  const std::uint32_t index = 0;
+  if (bpf_map_update_elem(dispatcher.get_map_descriptor("target_program"), &index,
+                          &program_descriptor, BPF_ANY) != 0) {
+    return make_system_error("cannot store a program for interface_index={}", interface_index);
+  }
+  std::unique_ptr<ClsactFilter> filter(new ClsactFilter(std::move(dispatcher), interface_index,
+                                                        hook, compute_handle(program_descriptor)));
+  BLOCKNAT_RETURN_IF_ERROR(filter->replace_filter());
+  return filter;
+}
+
+ClsactFilter::~ClsactFilter() {
+  const FilterRequest request(interface_index_, hook_, handle_);
+  bpf_tc_detach(&request.hook, &request.options);
+}
+
+Status ClsactFilter::ensure_attached() const {
+  FilterRequest request(interface_index_, hook_, handle_);
+  return bpf_tc_query(&request.hook, &request.options) == 0 ? Status() : replace_filter();
+}
+
+Status ClsactFilter::replace_filter() const {
+  FilterRequest request(interface_index_, hook_, handle_);
+  request.options.prog_fd = dispatcher_.get_program_descriptor("blocknat_dispatch");
+  request.options.flags = BPF_TC_F_REPLACE;
+  if ((bpf_tc_hook_create(&request.hook) != 0 && errno != EEXIST) ||
+      bpf_tc_attach(&request.hook, &request.options) != 0) {
+    return make_system_error("cannot add a tc filter to interface_index={}", interface_index_);
+  }
+  return {};
+}
+
+}  // namespace blocknat::fastpath
