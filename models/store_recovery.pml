@@ -4,8 +4,11 @@
  * The model follows one arbitrary log entry, so a log is (epoch, has_entry), ordered
  * lexicographically. etcd is trusted within an epoch while no member votes from a restarted disk.
  * Reports and promises are kept forever once sent, which covers any delay, loss or duplication.
- * A pause or partition is a node that takes no step. Controllers may crash at any time. Until they
- * have caught up again, either any number of them has an empty disk, or one has an old disk.
+ * A pause or partition is a node that takes no step. Controllers may crash at any time. Any number
+ * of controllers and borders may lose their disks, and one controller may have an old disk too.
+ *
+ * A cold start hears the same boot of each node in two rounds, so every promise was in force at one
+ * moment between them. The model makes that moment a step, before which a restart voids a promise.
  *
  * Safety: every epoch adopted after the one that revealed the entry contains it. An agent holds
  * only revealed entries, so it is never beyond a fork point, and S4 raises no false alert.
@@ -18,6 +21,9 @@
 #define MAJORITY 2
 #ifndef BORDERS
 #define BORDERS 1
+#endif
+#ifndef EMPTY_BORDERS
+#define EMPTY_BORDERS BORDERS /* How many borders may lose their disks. */
 #endif
 #ifndef FAULT_EPOCHS
 #define FAULT_EPOCHS 3 /* The highest epoch that is proposed while faults occur: 2 or 3. */
@@ -39,12 +45,15 @@ bool voting[CONTROLLERS] = true;
 bool seeding[CONTROLLERS];
 byte controller_promises[CONTROLLERS];
 byte border_promises[CONTROLLERS];
+bool has_passed_rounds[CONTROLLERS];
 
 /* The epoch whose cold start counted this controller since its last restart. */
 byte participated_epoch[CONTROLLERS];
 
 byte border_log[BORDERS] = LOG(1, 0);
 byte border_promised[BORDERS] = 1;
+/* Borders that have lost their disks, until a quorum of the store has confirmed their state. */
+byte unconfirmed_borders;
 
 /* Nodes that reported the entry as durable to the leader of `reveal_epoch`. */
 byte reveal_epoch;
@@ -54,9 +63,8 @@ byte border_reports;
 byte used_epochs = BIT(1);
 byte adopted_epochs = BIT(1);
 byte epochs_with_entry;
-/* Controllers that have lost data, until they join the newest epoch with no cold start pending. */
+/* The controller with an old disk, until it joins the newest epoch with no cold start pending. */
 byte old_disks;
-byte empty_disks;
 bool is_stable;
 byte down_controller = CONTROLLERS;
 
@@ -71,6 +79,7 @@ byte down_controller = CONTROLLERS;
 #define HAS_NEWER_PROMISE(c, peer) (UP(peer) && promised[peer] > promised[c])
 #define OUTRANKS(c, peer) (OFFERS_LOG(c, peer) && (log[peer] > log[c] || \
                            log[peer] == log[c] && (peer < c || seeding[peer])))
+#define IS_COLLECTING(c) (seeding[c] && !has_passed_rounds[c])
 #define IS_SERVING(c, peer) (!UP(peer) || voting[peer] && !ANY(HAS_NEWER_PROMISE, peer))
 #define COVERS_BORDER(b, peer) (UP(peer) && log[peer] >= border_log[b])
 
@@ -109,7 +118,30 @@ byte down_controller = CONTROLLERS;
 #define IS_ADMITTED(c, peer) (HAS_VOTING_MAJORITY(peer) || participated_epoch[c] == promised[peer])
 #endif
 
+#ifdef WEAK_UNCONFIRMED_PROMISE
+#define MAY_PROMISE(b) true
+#else
+#define MAY_PROMISE(b) !(unconfirmed_borders & BIT(b))
+#endif
+
+#ifdef WEAK_UNCONFIRMED_REPORT
+#define MAY_REPORT(b) true
+#else
+#define MAY_REPORT(b) !(unconfirmed_borders & BIT(b))
+#endif
+
+#ifdef WEAK_ONE_ROUND
+#define VOID_PROMISES(promises, node) skip
+#else
+#define VOID_PROMISES(promises, node) \
+  promises[0] = promises[0] & ~BIT(node); \
+  promises[1] = promises[1] & ~BIT(node); \
+  promises[2] = promises[2] & ~BIT(node)
+#endif
+
 inline stop_member(c) {
+  VOID_PROMISES(controller_promises, c);
+  has_passed_rounds[c] = false;
   voting[c] = false;
   seeding[c] = false;
   participated_epoch[c] = 0;
@@ -117,7 +149,7 @@ inline stop_member(c) {
   border_promises[c] = 0
 }
 
-#define MAY_ROLL_BACK(c) (!is_stable && empty_disks == 0 && (old_disks & ~BIT(c)) == 0)
+#define MAY_ROLL_BACK(c) (!is_stable && (old_disks & ~BIT(c)) == 0)
 
 inline replace_disk(c, new_log) {
   stop_member(c);
@@ -129,7 +161,7 @@ inline begin_voting(c) {
   voting[c] = true;
   if
   :: adopted_epochs >> promised[c] == 1 && !(seeding[0] || seeding[1] || seeding[2]) ->
-     old_disks = old_disks & ~BIT(c); empty_disks = empty_disks & ~BIT(c)
+     old_disks = old_disks & ~BIT(c)
   :: else
   fi
 }
@@ -169,7 +201,7 @@ inline rejoin(c, peer) {
 #define PEER_STEPS(c, peer) \
   :: d_step { UP(c) && HAS_NEWER_PROMISE(c, peer) -> stop_member(c); promised[c] = promised[peer] } \
   :: d_step { UP(c) && !voting[c] && IS_JOINABLE(c, peer) -> rejoin(c, peer) } \
-  :: d_step { seeding[c] && !(controller_promises[c] & BIT(peer)) && UP(peer) && \
+  :: d_step { IS_COLLECTING(c) && !(controller_promises[c] & BIT(peer)) && UP(peer) && \
               promised[peer] == promised[c] && COUNTS(peer) && log[peer] <= log[c] -> \
               controller_promises[c] = controller_promises[c] | BIT(peer); \
               participated_epoch[peer] = promised[c] }
@@ -200,7 +232,9 @@ end:
               propose_epoch(c, next_stable_epoch); next_stable_epoch++ }
   :: atomic { is_stable && timeout && MAY_STOP(0, c) -> stop_member(c) }
   :: d_step { seeding[c] && (COUNT(controller_promises[c]) > MAJORITY ||
-              COUNT(controller_promises[c]) == MAJORITY && HAS_BORDER_QUORUM(c)) -> adopt_seed(c) }
+              COUNT(controller_promises[c]) == MAJORITY && HAS_BORDER_QUORUM(c)) ->
+              has_passed_rounds[c] = true; controller_promises[c] = 0; border_promises[c] = 0 }
+  :: d_step { has_passed_rounds[c] -> adopt_seed(c) }
   :: d_step { !is_stable && c == 0 /* by symmetry */ && voting[c] && HAS_VOTING_MAJORITY(c) &&
               epochs_with_entry == 0 && promised[c] < FAULT_EPOCHS ->
               epochs_with_entry = BIT(promised[c]); log[c]++ }
@@ -208,8 +242,7 @@ end:
   :: d_step { !is_stable && voting[c] && log[c] == LOG(reveal_epoch, 1) ->
               controller_reports = controller_reports | BIT(c) }
   :: d_step { !is_stable -> stop_member(c) }
-  :: d_step { !is_stable && (old_disks & ~BIT(c)) == 0 ->
-              old_disks = 0; empty_disks = empty_disks | BIT(c); replace_disk(c, EMPTY) }
+  :: d_step { !is_stable -> replace_disk(c, EMPTY) }
   :: d_step { MAY_ROLL_BACK(c) -> old_disks = BIT(c); replace_disk(c, LOG(1, 0)) }
   :: d_step { MAY_ROLL_BACK(c) -> old_disks = BIT(c); replace_disk(c, log[c]) }
   :: d_step { MAY_ROLL_BACK(c) && HAS_ENTRY(log[c]) &&
@@ -228,6 +261,7 @@ end:
 }
 
 inline promise_epoch(b, c) {
+  VOID_PROMISES(border_promises, b);
 #ifndef WEAK_NO_BORDER_PROMISE
   border_promised[b] = promised[c];
 #endif
@@ -235,8 +269,11 @@ inline promise_epoch(b, c) {
 }
 
 #define BORDER_STEPS(b, c) \
+  :: d_step { unconfirmed_borders & BIT(b) && voting[c] && HAS_VOTING_MAJORITY(c) && \
+              border_log[b] >= LOG(promised[c], epochs_with_entry >> promised[c] & 1) -> \
+              unconfirmed_borders = unconfirmed_borders & ~BIT(b) } \
   :: d_step { !is_stable && voting[c] && log[c] > border_log[b] -> border_log[b] = log[c] } \
-  :: d_step { seeding[c] && !(border_promises[c] & BIT(b)) && \
+  :: d_step { IS_COLLECTING(c) && !(border_promises[c] & BIT(b)) && MAY_PROMISE(b) && \
               border_promised[b] <= promised[c] && !IS_AHEAD(b, c) -> promise_epoch(b, c) } \
   :: d_step { UP(c) && border_promised[b] > promised[c] -> \
               stop_member(c); promised[c] = border_promised[b] }
@@ -247,7 +284,10 @@ end:
   BORDER_STEPS(b, 0)
   BORDER_STEPS(b, 1)
   BORDER_STEPS(b, 2)
-  :: d_step { !is_stable && border_log[b] == LOG(reveal_epoch, 1) &&
+  /* The border catches up from the stalest peer. */
+  :: d_step { !is_stable && b < EMPTY_BORDERS -> unconfirmed_borders = unconfirmed_borders | BIT(b);
+              border_log[b] = LOG(1, 0); border_promised[b] = 1; VOID_PROMISES(border_promises, b) }
+  :: d_step { !is_stable && border_log[b] == LOG(reveal_epoch, 1) && MAY_REPORT(b) &&
               border_promised[b] <= reveal_epoch -> border_reports = border_reports | BIT(b) }
   od
 }
@@ -258,8 +298,7 @@ inline stop_faults(controller_index) {
   controller_reports = 0;
   border_reports = 0;
   reveal_epoch = 0;
-  old_disks = 0;
-  empty_disks = 0
+  old_disks = 0
 }
 
 init {
@@ -286,8 +325,8 @@ init {
     for (index : 0 .. BORDERS - 1) {
       is_border_ahead = is_border_ahead || !ANY(COVERS_BORDER, index)
     }
-    has_progressed =
-        SUM(IS_SERVING, 0) == CONTROLLERS || SUM(HAS_LOG, 0) < MAJORITY || is_border_ahead;
+    has_progressed = SUM(IS_SERVING, 0) == CONTROLLERS || is_border_ahead ||
+        SUM(HAS_LOG, 0) < MAJORITY + (3 * COUNT(unconfirmed_borders) >= BORDERS);
     assert(has_progressed)
   }
 }

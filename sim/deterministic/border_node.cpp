@@ -10,7 +10,15 @@ link::HelloState BorderNode::get_announced_state() const {
              : link::HelloState::Down;
 }
 
+bool BorderNode::is_unconfirmed() const {
+  return !disk_.current.is_confirmed &&
+         (!confirmed_head_ || core_->get_state().get_revision().is_before(*confirmed_head_));
+}
+
 void BorderNode::receive_update(const proto::BorderUpdate& update) {
+  if (!confirmed_head_ && update.confirmed_boot_id() == boot_id_) {
+    confirmed_head_ = from_proto(update.confirmed_head());
+  }
   check_status(core_->handle_update(update, get_time()));
 }
 
@@ -27,8 +35,10 @@ void BorderNode::receive_uplink_packet(std::span<std::uint8_t> packet) {
 void BorderNode::start_process(DiskState disk_state) {
   disk_.replace(disk_state);
   session_id_ = get_world().random() | 1;
-  core_.emplace(border::BorderConfig{.name = get_name(), .boot_id = get_world().random() | 1},
-                disk_.current, static_cast<BorderOutputs&>(*this), get_time());
+  boot_id_ = get_world().random() | 1;
+  confirmed_head_.reset();
+  core_.emplace(border::BorderConfig{.name = get_name(), .boot_id = boot_id_},
+                disk_.current.state_file, static_cast<BorderOutputs&>(*this), get_time());
   forwarder_.emplace(core_->get_shared_state(), bundler_, static_cast<UplinkSink&>(*this));
   post(0s, [this] { handle_tick(); });
 }
@@ -70,6 +80,10 @@ void BorderNode::handle_tick() {
 }
 
 void BorderNode::send_report(const proto::BorderReport& report) {
+  if (report.unconfirmed() != is_unconfirmed()) {
+    get_world().report_violation("wrong_confirmation: {} reports unconfirmed={}", get_name(),
+                                 report.unconfirmed());
+  }
   for (ControllerNode& controller : get_world().controllers) {
     get_world().network.send_message(*this, controller,
                                      [this, &controller, session_id = session_id_, report] {
@@ -89,6 +103,7 @@ void BorderNode::send_gossip(const std::string& peer_name, const proto::GossipMe
 void BorderNode::write_state(border::StateWrite write) {
   Random& random = get_world().random;
   pending_write_ = std::move(write);
+  is_pending_write_confirmed_ = !is_unconfirmed();
   post(random.draw_duration(100us, random.draw_bool(0.02) ? 500ms : 5ms), [this] {
     finish_write();
     core_->handle_write_completion(true, get_time());
@@ -101,9 +116,10 @@ void BorderNode::write_state(border::StateWrite write) {
 
 void BorderNode::finish_write() {
   if (pending_write_->replaces_file) {
-    disk_.current.clear();
+    disk_.current.state_file.clear();
   }
-  disk_.current += pending_write_->bytes;
+  disk_.current.state_file += pending_write_->bytes;
+  disk_.current.is_confirmed = is_pending_write_confirmed_;
   pending_write_.reset();
 }
 

@@ -14,6 +14,9 @@ class BorderNode final : public Node, border::BorderOutputs, border::UplinkSink 
   /// Requires a node that is alive.
   const border::BorderCore& get_core() const { return *core_; }
   std::uint64_t get_session_id() const { return session_id_; }
+  /// Returns whether this border has lost its disk and has not applied a head that a controller
+  /// confirmed since (S3). This is derived from the faults and messages, not read from the core.
+  bool is_unconfirmed() const;
   /// Returns what the router concludes from this border's hellos.
   link::HelloState get_announced_state() const;
 
@@ -23,6 +26,11 @@ class BorderNode final : public Node, border::BorderOutputs, border::UplinkSink 
   void back_up_disk() override { disk_.backup = disk_.current; }
 
  private:
+  struct DiskContents {
+    std::string state_file;
+    bool is_confirmed = false;
+  };
+
   void start_process(DiskState disk_state) override;
   void end_process(bool is_power_loss) override;
   void handle_resume(Duration pause_duration) override;
@@ -37,8 +45,11 @@ class BorderNode final : public Node, border::BorderOutputs, border::UplinkSink 
   void finish_write();
   void check_status(const Status& status) const;
 
-  Disk<std::string> disk_;
+  Disk<DiskContents> disk_;
   std::optional<border::StateWrite> pending_write_;
+  bool is_pending_write_confirmed_ = false;
+  std::optional<Revision> confirmed_head_;
+  std::uint64_t boot_id_ = 0;
   std::uint64_t session_id_ = 0;
   Bundler bundler_{*this};
   std::optional<border::BorderCore> core_;

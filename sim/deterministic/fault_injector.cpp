@@ -190,7 +190,8 @@ void FaultInjector::restart_border_during_fence() {
 }
 
 void FaultInjector::crash(Node& node, Duration duration, DiskState disk_state) {
-  exempt_flows(node, duration);
+  world_.workload.exempt_host(node, world_.scheduler.get_time());
+  record_silence(node, duration);
   node.kill(world_.random.draw_bool(0.5));
   schedule(duration, [this, &node, disk_state] {
     node.start(may_replace_disk(node, disk_state) ? disk_state : DiskState::Own);
@@ -213,7 +214,7 @@ bool FaultInjector::may_replace_disk(const Node& node, DiskState disk_state) con
 }
 
 void FaultInjector::pause(Node& node, Duration duration) {
-  exempt_flows(node, duration);
+  record_silence(node, duration);
   node.pause();
   schedule(duration, [&node] { node.resume(); });
 }
@@ -238,14 +239,13 @@ void FaultInjector::block_direction(const Nodes& senders, const Nodes& receivers
   schedule(duration, [change_links] { change_links(-1); });
   if (std::ranges::find_first_of(receivers, list_nodes(world_.borders)) != receivers.end()) {
     for (const Node* sender : senders) {
-      exempt_flows(*sender, duration);
+      record_silence(*sender, duration);
     }
   }
 }
 
-void FaultInjector::exempt_flows(const Node& node, Duration duration) {
-  // A revocation that was decided during the fault can take effect after it.
-  world_.workload.exempt_host(node, world_.scheduler.get_time() + duration + kHostTimeout);
+void FaultInjector::record_silence(const Node& node, Duration duration) {
+  world_.workload.record_silence(node, world_.scheduler.get_time() + duration);
 }
 
 void FaultInjector::schedule(Duration delay, Action action) {

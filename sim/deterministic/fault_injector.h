@@ -35,7 +35,7 @@ class FaultInjector {
   void pause(Node& node, Duration duration);
   void partition(const Nodes& first, const Nodes& second, Duration duration);
   void block_direction(const Nodes& senders, const Nodes& receivers, Duration duration);
-  void exempt_flows(const Node& node, Duration duration);
+  void record_silence(const Node& node, Duration duration);
   /// Runs `action` after `delay`, or at the end time if that is earlier.
   void schedule(Duration delay, Action action);
 

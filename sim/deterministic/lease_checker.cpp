@@ -61,15 +61,43 @@ void LeaseChecker::check_outbound_packet(std::span<const std::uint8_t> bytes) {
     return;
   }
   const std::string& host_name = world_.workload.get_host(packet->flow_id).get_name();
-  const std::vector<BlockChange>& grants = host_grants_[host_name];
-  const auto grant = std::find_if(grants.rbegin(), grants.rend(), [&](const BlockChange& block) {
-    const unsigned port_offset = packet->source.port - block.key.first_port;
-    return block.key.address == packet->source.address && port_offset < block.block_size;
-  });
-  if (grant == grants.rend() || fenced_leases_.contains(grant->lease_id)) {
+  const LeaseId lease_id = find_lease(host_name, packet->source);
+  if (!lease_id.is_valid() || fenced_leases_.contains(lease_id)) {
     world_.report_violation("fenced_packet: {} sent from {} without a lease", host_name,
                             to_string(packet->source));
   }
+}
+
+void LeaseChecker::record_proposal(std::string_view encoded_entry) {
+  const DecodedEntry decoded = decode_entry(encoded_entry).value();
+  for (const proto::LogRecord& record : decoded.entry.records()) {
+    for (const std::uint64_t key : record.fence().block_keys()) {
+      for (const HostNode& host : world_.hosts) {
+        if (world_.workload.may_revoke_host(host)) {
+          justified_fences_[{host.get_name(), BlockKey::from_integer(key)}] =
+              decoded.revision.sequence;
+        }
+      }
+    }
+  }
+}
+
+bool LeaseChecker::is_revocation_justified(LeaseId lease_id) const {
+  const auto origin = lease_origins_.find(lease_id);
+  if (origin == lease_origins_.end()) {
+    return false;
+  }
+  const auto fence = justified_fences_.find(origin->second.block);
+  return fence != justified_fences_.end() && fence->second > origin->second.sequence;
+}
+
+LeaseId LeaseChecker::find_lease(const std::string& host_name, Endpoint endpoint) {
+  const std::vector<BlockChange>& grants = host_grants_[host_name];
+  const auto grant = std::find_if(grants.rbegin(), grants.rend(), [&](const BlockChange& block) {
+    const unsigned port_offset = endpoint.port - block.key.first_port;
+    return block.key.address == endpoint.address && port_offset < block.block_size;
+  });
+  return grant == grants.rend() ? LeaseId() : grant->lease_id;
 }
 
 void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
@@ -83,9 +111,10 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
                  to_string(change.key.address), change.key.first_port, to_string(change.state));
     if (change.state == BlockState::Leased) {
       record_grant(change);
-      host_grants_
-          [state.get_resources().get_hosts().find_by_uid(change.host_id.get_value())->name()]
-              .push_back(change);
+      const std::string& host_name =
+          state.get_resources().get_hosts().find_by_uid(change.host_id.get_value())->name();
+      host_grants_[host_name].push_back(change);
+      lease_origins_[change.lease_id] = {{host_name, change.key}, entry.revision.sequence};
     } else if (change.state == BlockState::Quarantined &&
                has_quarantine_record(entry.entry, change.key)) {
       // After a forced cold start, `change` names no lease.

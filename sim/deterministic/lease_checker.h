@@ -19,8 +19,22 @@ class LeaseChecker final : public controller::StateObserver {
   void check_holders();
   /// No packet leaves a border under a lease whose fence has passed the two rounds (S5).
   void check_outbound_packet(std::span<const std::uint8_t> bytes);
+  /// Records the fences in an entry that a leader has just decided to append.
+  void record_proposal(std::string_view encoded_entry);
+  /// Returns whether a fault of its holder explains the fence of `lease_id`. Any time may pass
+  /// between the decision and its effect.
+  bool is_revocation_justified(LeaseId lease_id) const;
+  /// Returns the host's latest lease that covers `endpoint`, or an invalid ID.
+  LeaseId find_lease(const std::string& host_name, Endpoint endpoint);
 
  private:
+  using HostBlockKey = std::pair<std::string, BlockKey>;
+
+  struct LeaseOrigin {
+    HostBlockKey block;
+    std::uint64_t sequence = 0;
+  };
+
   void handle_state_reloaded(const ClusterState& state) override { record_revision(state); }
   void handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                              const ClusterState& state) override;
@@ -35,6 +49,9 @@ class LeaseChecker final : public controller::StateObserver {
   /// By host name, in log order.
   std::map<std::string, std::vector<BlockChange>> host_grants_;
   std::set<LeaseId> fenced_leases_;
+  std::map<LeaseId, LeaseOrigin> lease_origins_;
+  /// The sequence of the last fence that was decided while the host could have been silent.
+  std::map<HostBlockKey, std::uint64_t> justified_fences_;
   /// By node index: the digest of the table that has passed the check of `fenced_leases_`.
   std::map<std::size_t, std::uint64_t> checked_digests_;
 };

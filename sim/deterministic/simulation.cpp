@@ -9,6 +9,7 @@ constexpr Duration kFaultDuration = 15s;
 /// The limit of P5.
 constexpr Duration kConvergenceTimeout = 10s;
 constexpr Duration kOverrideDelay = 5s;
+constexpr Duration kOldDiskPhaseDuration = 3s;
 constexpr Duration kRecoveryTimeout = 60s;
 
 void create_nodes(World& world) {
@@ -69,9 +70,7 @@ bool has_border_disk_quorum(World& world) {
   return disk_count >= 2 && 3 * disk_count > 2 * members.size();
 }
 
-/// Returns whether enough of the borders that the freshest log names count toward a cold start
-/// (S3).
-bool has_witness_quorum(World& world) {
+MemberLog find_freshest_log(World& world) {
   MemberLog freshest_log;
   for (ControllerNode& node : world.controllers) {
     const std::optional<MemberLog>& log = node.get_member().get_log();
@@ -79,9 +78,26 @@ bool has_witness_quorum(World& world) {
       freshest_log = *log;
     }
   }
-  const std::vector<std::string>& members = freshest_log.entries.back()->border_names;
+  return freshest_log;
+}
+
+/// Returns whether every controller disk that held a committed entry has been replaced.
+bool is_commit_erased(World& world) {
+  const store::LogHead head = find_freshest_log(world).get_head();
+  return std::ranges::any_of(world.raft_groups, [&](const auto& entry) {
+    // An entry that a seed only inherited is not committed until its epoch has appended one.
+    const store::LogHead group_head = entry.second.get_log().get_head();
+    return group_head.epoch == entry.first &&
+           std::tie(group_head.epoch, group_head.sequence) > std::tie(head.epoch, head.sequence);
+  });
+}
+
+/// Returns whether enough of the borders that the freshest log names count toward a cold start
+/// (S3).
+bool has_witness_quorum(World& world) {
+  const std::vector<std::string> members = find_freshest_log(world).entries.back()->border_names;
   const std::size_t witness_count = std::ranges::count_if(members, [&](const std::string& name) {
-    return !find_node(world.borders, name).get_core().is_unconfirmed();
+    return !find_node(world.borders, name).is_unconfirmed();
   });
   return 3 * witness_count > 2 * members.size();
 }
@@ -94,6 +110,10 @@ bool needs_override(World& world) {
       return false;
     }
     log_count += node.get_member().get_log().has_value();
+  }
+  if (is_commit_erased(world)) {
+    world.count_event("commits erased from every controller");
+    return true;
   }
   return log_count <= world.controllers.size() / 2 + 1 &&
          !(has_border_disk_quorum(world) && has_witness_quorum(world));
@@ -157,6 +177,51 @@ Status check_recovery(World& world, Duration start_time) {
   return world.workload.check_connectivity(start_time);
 }
 
+void require_recovery(World& world) {
+  const Duration start_time = world.scheduler.get_time();
+  run_until(world, "no_convergence", kConvergenceTimeout, [&] { return check_convergence(world); });
+  run_until(world, "no_recovery", kRecoveryTimeout,
+            [&] { return check_recovery(world, start_time); });
+}
+
+/// Restarts several nodes at once with disks from before a fence, while they reach newer nodes.
+void run_old_disk_phase(World& world) {
+  std::ranges::for_each(world.nodes, &Node::back_up_disk);
+  HostNode& host = world.draw_element(world.hosts);
+  world.workload.exempt_host(host, world.scheduler.get_time());
+  host.kill(true);
+  host.start(DiskState::Empty);
+  world.workload.offer_traffic(world.scheduler.get_time() + 2 * kOldDiskPhaseDuration);
+  run_for(world, kOldDiskPhaseDuration);
+
+  const auto restart_node = [&](Node& node, DiskState disk_state, Duration max_delay) {
+    node.kill(world.random.draw_bool(0.5));
+    world.scheduler.schedule(world.random.draw_duration(0s, max_delay),
+                             [&node, disk_state] { node.start(disk_state); });
+  };
+  // Either a quorum of the controllers keeps running, or the borders show that it must be awaited.
+  const bool keeps_quorum = world.random.draw_bool(0.5);
+  const std::size_t controller_count = world.controllers.size();
+  const std::size_t first_index = world.random.draw_below(controller_count);
+  world.controllers[first_index].get_member().catch_up();
+  for (std::size_t offset = 1;
+       offset <= (keeps_quorum ? controller_count / 2 : controller_count - 1); ++offset) {
+    restart_node(world.controllers[(first_index + offset) % controller_count], DiskState::Old,
+                 100ms);
+  }
+  if (keeps_quorum) {
+    world.count_event("old disks beside a running quorum");
+    for (Node& border : world.borders) {
+      restart_node(border, DiskState::Old, 100ms);
+    }
+  } else {
+    world.count_event("cold starts with several old disks");
+    restart_node(world.controllers[first_index], DiskState::Own, kOldDiskPhaseDuration);
+  }
+  run_for(world, kOldDiskPhaseDuration);
+  require_recovery(world);
+}
+
 }  // namespace
 
 RunResult run_simulation(std::uint64_t seed, bool prints_trace) {
@@ -171,14 +236,17 @@ RunResult run_simulation(std::uint64_t seed, bool prints_trace) {
   run_for(world, kFaultDuration);
 
   world.trace("the faults end");
+  bool has_recovered = false;
   world.scheduler.schedule(kOverrideDelay, [&] {
-    if (needs_override(world)) {
+    if (!has_recovered && needs_override(world)) {
       force_cold_start(world);
     }
   });
-  run_until(world, "no_convergence", kConvergenceTimeout, [&] { return check_convergence(world); });
-  run_until(world, "no_recovery", kRecoveryTimeout,
-            [&] { return check_recovery(world, end_time); });
+  require_recovery(world);
+  has_recovered = true;
+  if (world.result.violation.empty() && world.random.draw_bool(0.25)) {
+    run_old_disk_phase(world);
+  }
   world.result.event_counts["store epochs"] = world.raft_groups.size();
   return world.result;
 }

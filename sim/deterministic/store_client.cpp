@@ -5,6 +5,7 @@
 namespace blocknat::deterministic {
 
 void StoreClient::append_entry(store::RequestId request_id, store::AppendRequest request) {
+  world_.lease_checker.record_proposal(request.entry);
   const auto make_completion = [this, request_id](store::AppendOutcome outcome) {
     return
         [=, this] { node_.get_core().handle_append_result(request_id, outcome, node_.get_time()); };

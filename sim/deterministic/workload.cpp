@@ -80,12 +80,25 @@ void Workload::record_public_endpoint(std::uint32_t flow_id, Endpoint endpoint) 
     world_.report_violation("broken_flow: flow {} moved from {} to {}", flow.id,
                             to_string(flow.public_endpoint), to_string(endpoint));
   }
-  flow.public_endpoint = endpoint;
+  if (std::exchange(flow.public_endpoint, endpoint) != endpoint) {
+    flow.lease_id = world_.lease_checker.find_lease(flow.host->get_name(), endpoint);
+  }
 }
 
 void Workload::exempt_host(const Node& host, Duration end_time) {
   Duration& recorded_time = exemption_end_times_[host.get_index()];
   recorded_time = std::max(recorded_time, end_time);
+}
+
+void Workload::record_silence(const Node& host, Duration end_time) {
+  Duration& recorded_time = silence_end_times_[host.get_index()];
+  recorded_time = std::max(recorded_time, end_time);
+}
+
+bool Workload::may_revoke_host(const Node& host) const {
+  const auto silence = silence_end_times_.find(host.get_index());
+  return silence != silence_end_times_.end() &&
+         world_.scheduler.get_time() <= silence->second + kHostTimeout;
 }
 
 void Workload::open_flow(const proto::Vm& vm, IpProtocol protocol, Duration lifetime) {
@@ -163,7 +176,7 @@ bool Workload::is_declared(const Flow& flow) const {
 bool Workload::is_protected(const Flow& flow) const {
   const auto exemption = exemption_end_times_.find(flow.host->get_index());
   return flow.protocol == IpProtocol::Tcp && flow.state == State::Established &&
-         is_declared(flow) &&
+         is_declared(flow) && !world_.lease_checker.is_revocation_justified(flow.lease_id) &&
          (exemption == exemption_end_times_.end() || flow.start_time > exemption->second) &&
          std::ranges::count(exempt_addresses_, flow.public_endpoint.address) == 0;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "base/ids.h"
 #include "protocol/resources.pb.h"
 #include "sim/deterministic/tagged_packet.h"
 
@@ -32,6 +33,10 @@ class Workload {
 
   /// Exempts from P4 the flows of `host` that start before `end_time`.
   void exempt_host(const Node& host, Duration end_time);
+  /// Records that the borders may not hear `host` until `end_time`.
+  void record_silence(const Node& host, Duration end_time);
+  /// Returns whether a fault explains a leader's decision, made now, that `host` is silent.
+  bool may_revoke_host(const Node& host) const;
   /// Exempts from P4 the flows on `address`.
   void exempt_address(Ipv4Address address) { exempt_addresses_.push_back(address); }
 
@@ -50,6 +55,7 @@ class Workload {
     State state = State::Opening;
     Duration reply_time{};
     Endpoint public_endpoint;
+    LeaseId lease_id;
   };
 
   void open_flow(const proto::Vm& vm, IpProtocol protocol, Duration lifetime);
@@ -66,6 +72,7 @@ class Workload {
   /// By interface, indexed by the private port.
   std::map<std::string, std::vector<Flow*>> vm_flows_;
   std::map<std::size_t, Duration> exemption_end_times_;
+  std::map<std::size_t, Duration> silence_end_times_;
   std::vector<Ipv4Address> exempt_addresses_;
 };
 

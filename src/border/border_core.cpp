@@ -12,6 +12,8 @@ constexpr Duration kReportInterval = 50ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kAuditInterval = 50ms;
 constexpr Duration kControllerTimeout = 250ms;
+/// A snapshot in transit delays the heartbeats behind it.
+constexpr Duration kNewestHeadTimeout = 1s;
 constexpr Duration kReachTimeout = 175ms;
 constexpr Duration kMaxLagBehindAgents = 200ms;
 /// Makes a periodic output due at once.
@@ -51,6 +53,10 @@ Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTim
   const Revision head = from_proto(update.head());
   if (!head.is_before(replica_.get_revision()) && head != Revision()) {
     last_controller_time_ = current_time;
+  }
+  if (!head.is_before(newest_head_) || current_time - newest_head_time_ >= kNewestHeadTimeout) {
+    newest_head_ = head;
+    newest_head_time_ = current_time;
   }
   if (!confirmed_head_ && update.confirmed_boot_id() == config_.boot_id) {
     confirmed_head_ = from_proto(update.confirmed_head());
@@ -147,9 +153,9 @@ void BorderCore::reconcile(MonotonicTime current_time) {
 
 void BorderCore::update_condition(MonotonicTime current_time) {
   const HostObservations observations = shared_state_.get_observations();
-  const Revision probed_revision{.epoch = observations.probed_revision.epoch,
-                                 .sequence = observations.probed_revision.sequence};
-  lag_behind_agents_.update_lag(replica_.get_revision(), probed_revision, current_time);
+  agent_revision_ = {.epoch = observations.probed_revision.epoch,
+                     .sequence = observations.probed_revision.sequence};
+  lag_behind_agents_.update_lag(replica_.get_revision(), agent_revision_, current_time);
   gossip_.set_reach_percent(observations.reach_percent);
   if (reaches_hosts(observations.reach_percent, current_time)) {
     reach_deadline_ = current_time + kReachTimeout;
@@ -158,17 +164,20 @@ void BorderCore::update_condition(MonotonicTime current_time) {
     replica_.get_persister().set_unconfirmed(false);
   }
   if (!is_caught_up()) {
-    catch_up_source_ = evaluate_catch_up({.border_name = config_.name,
-                                          .state = &get_state(),
-                                          .peers = &gossip_.get_peers(),
-                                          .confirmed_head = confirmed_head_,
-                                          .has_disk_state = replica_.has_disk_state(),
-                                          .uptime = current_time - start_time_});
+    catch_up_source_ = evaluate_catch_up(
+        {.border_name = config_.name,
+         .state = &get_state(),
+         .peers = &gossip_.get_peers(),
+         .confirmed_head = confirmed_head_,
+         .announced_head =
+             current_time - newest_head_time_ < kNewestHeadTimeout ? newest_head_ : Revision(),
+         .has_disk_state = replica_.has_disk_state(),
+         .uptime = current_time - start_time_});
     if (is_caught_up()) {
       outputs_.mirror_changes(get_state(), {.reloaded = true});
     }
   }
-  has_started_ |= is_caught_up() && !replica_.get_revision().is_before(probed_revision);
+  has_started_ |= is_caught_up() && !replica_.get_revision().is_before(agent_revision_);
   const bool was_forwarding = is_forwarding();
   const BorderCondition condition = evaluate_condition(current_time);
   if (std::exchange(condition_, condition) != condition) {
@@ -270,6 +279,7 @@ void BorderCore::send_report(MonotonicTime current_time) {
   report.set_report_sequence(++report_sequence_);
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());
   *report.mutable_durable_revision() = to_proto(get_durable_revision());
+  *report.mutable_agent_revision() = to_proto(agent_revision_);
   report.set_lease_digest(installer_.get_digest());
   report.set_caught_up(is_caught_up());
   report.set_unconfirmed(is_unconfirmed());

@@ -103,6 +103,11 @@ class BorderCore {
   Gossip gossip_;
 
   std::optional<Revision> confirmed_head_;
+  /// The newest head that a controller has announced lately.
+  Revision newest_head_;
+  MonotonicTime newest_head_time_;
+  /// The newest revision in any agent's probe.
+  Revision agent_revision_;
   CatchUpSource catch_up_source_ = CatchUpSource::None;
   /// Forwarding also waits for the revisions in agents' probes. Reports do not: a cold start of the
   /// store may need them before it can supply those revisions.

@@ -53,10 +53,10 @@ void CommandTracker::send_commands(std::uint64_t leader_term, const Sender& send
 }
 
 void CommandTracker::complete_commands(const LogReplica& log, std::uint64_t leader_term,
-                                       MonotonicTime current_time) {
+                                       bool is_isolated, MonotonicTime current_time) {
   // A callback may add commands, which leaves list iterators valid.
   for (auto pending = commands_.begin(); pending != commands_.end();) {
-    if (auto outcome = take_outcome(*pending, log, leader_term, current_time)) {
+    if (auto outcome = take_outcome(*pending, log, leader_term, is_isolated, current_time)) {
       const CommandCallback callback = std::move(pending->callback);
       pending = commands_.erase(pending);
       callback(std::move(*outcome));
@@ -69,6 +69,7 @@ void CommandTracker::complete_commands(const LogReplica& log, std::uint64_t lead
 std::optional<CommandOutcome> CommandTracker::take_outcome(PendingCommand& pending,
                                                            const LogReplica& log,
                                                            std::uint64_t leader_term,
+                                                           bool is_isolated,
                                                            MonotonicTime current_time) {
   const std::uint64_t command_term = pending.command.leader_term();
   if (pending.result) {
@@ -83,6 +84,11 @@ std::optional<CommandOutcome> CommandTracker::take_outcome(PendingCommand& pendi
     }
   } else if (leader_term != 0 && command_term != 0 && command_term != leader_term) {
     return make_unavailable("the leader changed, and the request may or may not have been applied");
+  }
+  if (is_isolated) {
+    return make_unavailable(command_term == 0 ? "this controller hears no leader"
+                                              : "this controller has lost its leader, and the "
+                                                "request may or may not have been applied");
   }
   if (current_time < pending.deadline) {
     return std::nullopt;

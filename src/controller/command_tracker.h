@@ -22,7 +22,8 @@ class CommandTracker {
   /// `leader_term` is 0 if there is no leader.
   void send_commands(std::uint64_t leader_term, const Sender& send, MonotonicTime current_time);
   /// Runs the callbacks of the commands that are revealed, timed out or lost with their leader.
-  void complete_commands(const LogReplica& log, std::uint64_t leader_term,
+  /// If `is_isolated`, the others fail too, so that their clients try another controller.
+  void complete_commands(const LogReplica& log, std::uint64_t leader_term, bool is_isolated,
                          MonotonicTime current_time);
 
  private:
@@ -35,7 +36,7 @@ class CommandTracker {
   };
 
   static std::optional<CommandOutcome> take_outcome(PendingCommand& pending, const LogReplica& log,
-                                                    std::uint64_t leader_term,
+                                                    std::uint64_t leader_term, bool is_isolated,
                                                     MonotonicTime current_time);
 
   std::list<PendingCommand> commands_;

@@ -50,7 +50,8 @@ void ControllerCore::handle_timeout(MonotonicTime current_time, std::int64_t tim
   agent_publisher_.publish_updates(
       {.is_ready = is_ready_, .is_leader_unreachable = election_.is_isolated(current_time)},
       current_time);
-  commands_.complete_commands(log_, get_leader_term(), current_time);
+  commands_.complete_commands(log_, get_leader_term(), election_.is_isolated(current_time),
+                              current_time);
   loader_.start_read(current_time);
 }
 
@@ -149,8 +150,11 @@ void ControllerCore::advance_watermark() {
 }
 
 void ControllerCore::update_borders() {
+  // A leader may not have noticed yet that its own member seeds a cold start.
+  const bool runs_fences = is_leader() && store_status_.requested_epoch_promise == 0;
   const BorderAnnouncement announcement{
-      .round_token = is_leader() ? leader_->find_revoker()->get_barrier().get_round_token() : 0,
+      .round_token = runs_fences ? leader_->find_revoker()->get_barrier().get_round_token()
+                                 : store_status_.round_token,
       .promised_epoch = store_status_.requested_epoch_promise};
   border_publisher_.publish_updates(is_leader(), announcement, current_time_);
 }

@@ -106,6 +106,11 @@ void ControllerCore::handle_peer_message(const std::string& peer_name, proto::Pe
     return;
   }
   for (proto::HostRequest& request : *message.mutable_host_requests()) {
+    // The relayed heartbeat may have been lost, and a host must not be granted blocks as silent.
+    const HostId host_id(request.host_id());
+    if (request.report().process_nonce() == get_state().get_incarnation(host_id).process_nonce) {
+      hosts_.record_request(host_id, current_time);
+    }
     leader_->add_host_request(std::move(request), current_time_);
   }
   for (const proto::Command& command : message.commands()) {

@@ -85,12 +85,14 @@ std::vector<store::BorderWitness> ControllerCore::get_border_witnesses() const {
   std::vector<store::BorderWitness> witnesses;
   for (const BorderStatus& border : get_border_statuses()) {
     if (border.is_connected) {
-      witnesses.push_back(
-          {.name = border.name,
-           .promised_epoch = border.promised_epoch,
-           .applied_revision = to_log_head(border.applied_revision),
-           .is_caught_up =
-               border.is_caught_up && !borders_.find_record(border.name)->report.unconfirmed()});
+      const proto::BorderReport& report = borders_.find_record(border.name)->report;
+      witnesses.push_back({.name = border.name,
+                           .promised_epoch = border.promised_epoch,
+                           .applied_revision = to_log_head(border.applied_revision),
+                           .is_caught_up = border.is_caught_up && !report.unconfirmed(),
+                           .agent_revision = to_log_head(from_proto(report.agent_revision())),
+                           .boot_id = report.boot_id(),
+                           .round_token = report.round_token()});
     }
   }
   return witnesses;

@@ -15,43 +15,98 @@ bool is_ahead(const LogHead& revision, const LogHead& head, std::uint64_t source
          std::tie(revision.epoch, revision.sequence) > std::tie(head.epoch, head.sequence);
 }
 
+Status check_revision(std::string_view subject, const LogHead& revision, const LogHead& head,
+                      std::uint64_t source_epoch) {
+  if (is_ahead(revision, head, source_epoch)) {
+    return make_error(
+        "{} has revision {}.{} but the freshest reachable log ends at {}.{}; start the "
+        "controller that has the newer log",
+        subject, revision.epoch, revision.sequence, head.epoch, head.sequence);
+  }
+  return {};
+}
+
+/// The promises of the nodes other than the seed's controller.
+struct Promises {
+  std::vector<EpochPromise> controllers;
+  std::vector<EpochPromise> borders;
+  /// The border members that have reported, with or without a promise.
+  std::size_t border_report_count = 0;
+};
+
+/// Fails if a reachable node shows a revision that the seed lacks.
+Result<Promises> collect_promises(const SeedContents& contents, const ColdStartEvidence& evidence) {
+  Promises promises{.controllers = {evidence.peer_promises.begin(), evidence.peer_promises.end()}};
+  for (const BorderWitness& witness : evidence.witnesses) {
+    BLOCKNAT_RETURN_IF_ERROR(check_revision("border " + witness.name, witness.applied_revision,
+                                            contents.head, evidence.source_epoch));
+    BLOCKNAT_RETURN_IF_ERROR(check_revision("an agent that probes border " + witness.name,
+                                            witness.agent_revision, contents.head,
+                                            evidence.source_epoch));
+    if (std::ranges::count(contents.border_names, witness.name) == 0) {
+      continue;
+    }
+    ++promises.border_report_count;
+    if (witness.is_caught_up && witness.promised_epoch == evidence.new_epoch) {
+      promises.borders.push_back({witness.boot_id, witness.round_token});
+    }
+  }
+  return promises;
+}
+
+Status check_quorum(const Promises& promises, std::size_t member_count,
+                    const ColdStartEvidence& evidence) {
+  const std::size_t promise_count = promises.controllers.size() + 1;
+  const std::size_t majority = evidence.controller_count / 2 + 1;
+  const std::size_t supermajority = std::min(majority + 1, evidence.controller_count);
+  const bool has_border_quorum = 3 * promises.borders.size() > 2 * member_count;
+  if (promise_count < (has_border_quorum ? majority : supermajority)) {
+    return make_error(
+        "{} of {} controllers and {} of {} borders have promised epoch {}; required are {} "
+        "controllers, or {} and more than two thirds of the borders",
+        promise_count, evidence.controller_count, promises.borders.size(), member_count,
+        evidence.new_epoch, supermajority, majority);
+  }
+  const bool has_both_quorums = has_border_quorum && promise_count >= supermajority;
+  if (!has_both_quorums && promises.border_report_count < member_count &&
+      evidence.elapsed < kBorderReportTimeout) {
+    return make_error("{} of {} borders have reported a revision", promises.border_report_count,
+                      member_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::uint64_t draw_next_epoch(std::uint64_t highest_known_epoch, Random& random) {
   return (highest_known_epoch / kEpochStride + 1) * kEpochStride + random.draw_below(kEpochStride);
 }
 
-Status check_cold_start(const SeedContents& contents, const ColdStartEvidence& evidence) {
-  const std::vector<std::string>& members = contents.border_names;
-  std::size_t report_count = 0;
-  std::size_t border_promise_count = 0;
-  for (const BorderWitness& witness : evidence.witnesses) {
-    if (is_ahead(witness.applied_revision, contents.head, evidence.source_epoch)) {
-      return make_error(
-          "border {} has revision {}.{} but the freshest reachable log ends at {}.{}; start the "
-          "controller that has the newer log",
-          witness.name, witness.applied_revision.epoch, witness.applied_revision.sequence,
-          contents.head.epoch, contents.head.sequence);
-    }
-    if (std::ranges::find(members, witness.name) != members.end()) {
-      ++report_count;
-      border_promise_count += witness.is_caught_up && witness.promised_epoch == evidence.new_epoch;
-    }
+Status ColdStartRounds::advance_rounds(const SeedContents& contents,
+                                       const ColdStartEvidence& evidence, Random& random) {
+  BLOCKNAT_ASSIGN_OR_RETURN(promises, collect_promises(contents, evidence));
+  BLOCKNAT_RETURN_IF_ERROR(check_quorum(promises, contents.border_names.size(), evidence));
+  std::set<std::uint64_t> boot_ids;
+  for (const auto* tier : {&promises.controllers, &promises.borders}) {
+    std::ranges::transform(*tier, std::inserter(boot_ids, boot_ids.end()), &EpochPromise::boot_id);
   }
-  const std::size_t majority = evidence.controller_count / 2 + 1;
-  const std::size_t supermajority = std::min(majority + 1, evidence.controller_count);
-  const bool has_border_quorum = 3 * border_promise_count > 2 * members.size();
-  if (evidence.promise_count < (has_border_quorum ? majority : supermajority)) {
-    return make_error(
-        "{} of {} controllers and {} of {} borders have promised epoch {}; required are {} "
-        "controllers, or {} and more than two thirds of the borders",
-        evidence.promise_count, evidence.controller_count, border_promise_count, members.size(),
-        evidence.new_epoch, supermajority, majority);
+  if (!std::ranges::includes(first_round_boot_ids_, boot_ids)) {
+    first_round_boot_ids_.merge(boot_ids);
+    second_round_boot_ids_.clear();
+    round_token_ = random() | 1;
   }
-  const bool has_both_quorums = has_border_quorum && evidence.promise_count >= supermajority;
-  if (!has_both_quorums && report_count < members.size() &&
-      evidence.elapsed < kBorderReportTimeout) {
-    return make_error("{} of {} borders have reported a revision", report_count, members.size());
+  // An answer is remembered, because a stale leader's token may replace this one at a border.
+  const auto lacks_second_round = [this](const EpochPromise& promise) {
+    if (promise.round_token == round_token_) {
+      second_round_boot_ids_.insert(promise.boot_id);
+    }
+    return !second_round_boot_ids_.contains(promise.boot_id);
+  };
+  std::erase_if(promises.controllers, lacks_second_round);
+  std::erase_if(promises.borders, lacks_second_round);
+  if (!check_quorum(promises, contents.border_names.size(), evidence)) {
+    return make_error("waiting for the nodes to repeat their promises of epoch {}",
+                      evidence.new_epoch);
   }
   return {};
 }

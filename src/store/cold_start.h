@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -41,6 +42,17 @@ struct BorderWitness {
   /// Whether the border has caught up since its start (S9), and from the store if it lost its disk.
   /// Otherwise its promise does not count.
   bool is_caught_up = false;
+  /// The newest revision that an agent has shown to the border.
+  LogHead agent_revision;
+  std::uint64_t boot_id = 0;
+  /// The last round token that the border has received.
+  std::uint64_t round_token = 0;
+};
+
+/// One process's statement that it has promised the new epoch.
+struct EpochPromise {
+  std::uint64_t boot_id = 0;
+  std::uint64_t round_token = 0;
 };
 
 /// What the freshest log contains.
@@ -54,15 +66,30 @@ struct ColdStartEvidence {
   /// The epoch of the log that was copied.
   std::uint64_t source_epoch = 0;
   std::size_t controller_count = 0;
-  /// Controllers that promised `new_epoch` with a log no fresher than the seed's, itself included.
-  std::size_t promise_count = 0;
+  /// The other controllers that promised `new_epoch` with a log no fresher than the seed's.
+  std::span<const EpochPromise> peer_promises;
   std::span<const BorderWitness> witnesses;
   /// Time since `new_epoch` was proposed.
   Duration elapsed{};
 };
 
-/// Succeeds if `evidence` shows that `contents` holds every revealed commit despite one old disk.
-/// The error says what the cold start is waiting for.
-Status check_cold_start(const SeedContents& contents, const ColdStartEvidence& evidence);
+/// Decides when a seed holds every revealed commit, despite one old disk and any empty ones.
+///
+/// A node forgets its promise if it loses its disk, while the report of that promise may still be
+/// in transit. The same processes must therefore promise in two rounds, which shows that all of
+/// their promises were in force at one moment.
+class ColdStartRounds {
+ public:
+  /// Succeeds if the seed may be adopted. The error says what the cold start is waiting for.
+  Status advance_rounds(const SeedContents& contents, const ColdStartEvidence& evidence,
+                        Random& random);
+  /// Returns the value that the nodes must repeat in the second round, or 0 before that round.
+  std::uint64_t get_round_token() const { return round_token_; }
+
+ private:
+  std::uint64_t round_token_ = 0;
+  std::set<std::uint64_t> first_round_boot_ids_;
+  std::set<std::uint64_t> second_round_boot_ids_;
+};
 
 }  // namespace blocknat::store

@@ -35,6 +35,8 @@ struct StoreStatus {
   /// The epoch that a cold start needs the borders to promise, or 0. A border that has promised
   /// epoch E no longer counts toward the S2 watermark of a leader whose epoch is below E.
   std::uint64_t requested_epoch_promise = 0;
+  /// Nonzero while a cold start needs the borders to repeat this value in their reports.
+  std::uint64_t round_token = 0;
   /// A hint for leader placement: commits are fastest through the member that leads the store.
   bool is_local_member_leader = false;
   /// Why the store is unavailable or the local member is not voting. Empty if all is well.

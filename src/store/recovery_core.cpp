@@ -157,6 +157,7 @@ StoreStatus RecoveryCore::get_store_status(const LogHead& member_head,
     status.is_local_member_leader = is_member_leader;
   } else if (phase_ == RecoveryStatus::SEEDING) {
     status.requested_epoch_promise = config_.promised_epoch;
+    status.round_token = rounds_.get_round_token();
   }
   return status;
 }
@@ -281,21 +282,25 @@ void RecoveryCore::reconcile_seeding(MonotonicTime current_time) {
     return;
   }
   participant_boot_ids_.clear();
+  std::vector<EpochPromise> peer_promises;
   for (const auto& [name, peer] : peers_) {
     if (offers_log(peer.status) && peer.status.promised_epoch() == config_.promised_epoch) {
       participant_boot_ids_.push_back(peer.status.boot_id());
+      peer_promises.push_back({peer.status.boot_id(), peer.status.round_token()});
     }
   }
   if (!seed_contents_) {
     return;
   }
   const Status verdict =
-      check_cold_start(*seed_contents_, {.new_epoch = config_.promised_epoch,
-                                         .source_epoch = log_position_->epoch,
-                                         .controller_count = config_.controller_names.size(),
-                                         .promise_count = participant_boot_ids_.size() + 1,
-                                         .witnesses = border_witnesses_,
-                                         .elapsed = current_time - *wait_start_time_});
+      rounds_.advance_rounds(*seed_contents_,
+                             {.new_epoch = config_.promised_epoch,
+                              .source_epoch = log_position_->epoch,
+                              .controller_count = config_.controller_names.size(),
+                              .peer_promises = peer_promises,
+                              .witnesses = border_witnesses_,
+                              .elapsed = current_time - *wait_start_time_},
+                             random_);
   if (!verdict && !is_forced_) {
     wait_reason_ = "cold start: " + verdict.error().message;
   } else if (actions_.adopt_seed()) {
@@ -356,6 +361,7 @@ void RecoveryCore::begin_stopping() {
   has_quorum_ = false;
   is_forced_ = false;
   seed_contents_.reset();
+  rounds_ = {};
   participant_boot_ids_.clear();
   wait_reason_ = "the store member is stopping";
   actions_.stop_member();
@@ -392,6 +398,7 @@ RecoveryStatus RecoveryCore::build_status(MonotonicTime current_time) const {
   status.set_has_quorum(has_quorum_);
   status.set_requests_override(requests_override_);
   status.set_admits_all(admits_all());
+  status.set_round_token(get_round_token());
   // A controller whose member keeps failing must not make the others wait for its log.
   const bool is_failing = failure_count_ > 1 && current_time < retry_time_;
   if (log_position_ && !is_failing &&
@@ -427,6 +434,16 @@ Duration RecoveryCore::get_quorum_loss_timeout() const {
 
 bool RecoveryCore::admits_all() const {
   return has_quorum_ && (count_voters() >= get_majority() || (is_forced_ && !is_established_));
+}
+
+std::uint64_t RecoveryCore::get_round_token() const {
+  for (const auto& [name, peer] : peers_) {
+    if (phase_ == RecoveryStatus::STOPPED && peer.status.phase() == RecoveryStatus::SEEDING &&
+        peer.status.promised_epoch() == config_.promised_epoch) {
+      return peer.status.round_token();
+    }
+  }
+  return rounds_.get_round_token();
 }
 
 std::size_t RecoveryCore::count_voters() const {

@@ -104,6 +104,7 @@ class RecoveryCore {
   const std::string* find_sponsor() const;
   Status check_proposal() const;
   proto::RecoveryStatus build_status(MonotonicTime current_time) const;
+  std::uint64_t get_round_token() const;
   std::size_t count_voters() const;
   bool is_override_requested() const;
   bool admits_all() const;
@@ -126,6 +127,7 @@ class RecoveryCore {
   bool requests_override_ = false;
   bool is_forced_ = false;
   std::optional<SeedContents> seed_contents_;
+  ColdStartRounds rounds_;
   /// The peers that promised the epoch which this controller proposed.
   std::vector<std::uint64_t> participant_boot_ids_;
   std::size_t failure_count_ = 0;

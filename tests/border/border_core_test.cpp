@@ -97,6 +97,27 @@ TEST(BorderStartTest, ColdStartTakesTheNewestDiskOfMoreThanTwoThirds) {
   }
 }
 
+TEST(BorderStartTest, OldDisksWaitWhileAControllerAnnouncesANewerHead) {
+  BorderTier tier(3);
+  tier.is_controller_up = false;
+  tier.log.fence_block(kBlock);
+  tier.restart_all_borders();
+  proto::BorderUpdate heartbeat;
+  *heartbeat.mutable_head() = tier.log.make_update(0).head();
+
+  for (int count = 0; count < 20; ++count) {
+    for (std::size_t index = 0; index < 3; ++index) {
+      ASSERT_TRUE(tier.get_core(index).handle_update(heartbeat, tier.time));
+      ASSERT_FALSE(tier.get_core(index).is_forwarding());
+    }
+    tier.run_for(100ms);
+  }
+
+  tier.is_controller_up = true;
+  tier.run_for(200ms);
+  EXPECT_TRUE(tier.is_forwarding_at_head(0));
+}
+
 TEST(BorderStartTest, EmptyDiskNeverCountsInAColdStart) {
   BorderTier tier(3);
   tier.is_controller_up = false;

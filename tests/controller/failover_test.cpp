@@ -53,6 +53,44 @@ TEST_F(FailoverTest, BareMajorityRevealsOnlyWithAThirdOfTheBorders) {
   EXPECT_TRUE(lease_blocks(0, 1));
 }
 
+TEST_F(FailoverTest, UnconfirmedBordersDoNotCountTowardTheWatermark) {
+  kill_controller(2);
+  for (TestBorder& border : borders) {
+    border.report.set_unconfirmed(true);
+  }
+  EXPECT_FALSE(lease_blocks(0, 1));
+  borders[0].report.set_unconfirmed(false);
+  EXPECT_TRUE(lease_blocks(0, 1));
+}
+
+TEST_F(FailoverTest, IsolatedControllerRejectsACommandWithinOneSecond) {
+  run_for(3s);
+  kill_controller(0);
+  kill_controller(1);
+  std::optional<CommandOutcome> outcome;
+  get_controller(2).submit_apply(manifest,
+                                 [&](CommandOutcome result) { outcome = std::move(result); });
+
+  ASSERT_TRUE(run_until([&] { return outcome.has_value(); }, 1s));
+  ASSERT_FALSE(outcome->has_value());
+  EXPECT_EQ(outcome->error().code(), proto::ApplyError::UNAVAILABLE);
+}
+
+TEST_F(FailoverTest, BordersGetNoInheritedEntryBeforeTheEpochHasCommitted) {
+  borders[0].receives_updates = false;
+  ASSERT_TRUE(lease_blocks(0, 1));
+  log.epoch = 2;
+  log.accepts_appends = false;
+  restart_controllers();
+  borders[0].receives_updates = true;
+  run_for(2s);
+  EXPECT_EQ(borders[0].follower.get_state().get_leases().get_leased_count(), 0);
+
+  log.accepts_appends = true;
+  run_for(2s);
+  EXPECT_EQ(borders[0].follower.get_state().get_leases().get_leased_count(), 1);
+}
+
 TEST_F(FailoverTest, RestartFromCheckpointResendsNothing) {
   for (std::uint32_t block_count = 1; block_count <= 20; ++block_count) {
     ASSERT_TRUE(lease_blocks(0, block_count));

@@ -105,13 +105,15 @@ class TestRegion::Node : public ControllerOutput, public store::LogStore {
 
   void append_entry(store::RequestId request_id, store::AppendRequest request) override {
     TestLog& shared_log = region_.log;
-    if (request.expected_head == shared_log.get_head() &&
+    if (shared_log.accepts_appends && request.expected_head == shared_log.get_head() &&
         request.new_head.epoch == shared_log.epoch) {
       shared_log.entries.push_back(request);
     }
     auto outcome = request.new_head == shared_log.get_head() ? store::AppendOutcome::Committed
                                                              : store::AppendOutcome::Conflict;
-    if (shared_log.unknown_outcome_count > 0) {
+    if (!shared_log.accepts_appends) {
+      outcome = store::AppendOutcome::Unknown;
+    } else if (shared_log.unknown_outcome_count > 0) {
       --shared_log.unknown_outcome_count;
       outcome = store::AppendOutcome::Unknown;
     }

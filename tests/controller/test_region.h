@@ -24,6 +24,8 @@ struct TestLog {
   std::optional<store::Checkpoint> checkpoint;
   /// The next appends that commit and yet report an unknown outcome.
   int unknown_outcome_count = 0;
+  /// False while an epoch lacks a majority of voters.
+  bool accepts_appends = true;
 
   store::LogHead get_head() const {
     return entries.empty() ? store::LogHead{} : entries.back().new_head;

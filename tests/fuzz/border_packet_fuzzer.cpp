@@ -13,6 +13,7 @@ ForwardingView make_view() {
   log.grant_blocks(HostId(1), {kBlock});
   ForwardingView view = install_log(log, installer);
   view.reassembly_borders = {get_border_underlay(0), get_border_underlay(1)};
+  view.live_peers = {get_border_underlay(1)};
   return view;
 }
 
@@ -46,6 +47,10 @@ Bytes convert_to_frames(Bytes input) {
     if ((record.port_number & 16U) != 0) {
       tunnel::append_control(bundler, {}, tunnel::Probe{.host_id = host_id});
     }
+    if ((record.port_number & 128U) != 0) {
+      const Endpoint silent_border = get_border_underlay(record.port_number >> 8U & 3U);
+      tunnel::append_control(bundler, {}, tunnel::PathCheck{host_id, silent_border.address});
+    }
     repair_header(record);
     std::ranges::copy(record.packet,
                       tunnel::append_data(bundler, {}, host_id, lease_id, record.packet.size()));
@@ -54,12 +59,21 @@ Bytes convert_to_frames(Bytes input) {
   return sink.datagrams.empty() ? Bytes() : std::exchange(sink.datagrams, {}).front().bytes;
 }
 
-/// A frame for a host without a lease must be an unchanged relay of one in `peer_datagram`.
+/// A frame for a host without a lease must be an unchanged relay of one in `peer_datagram`, or a
+/// path check from that peer. A host's path check may go only to the live peer.
 void check_outputs(RecordingSink& tunnel_sink, const RecordingUplink& uplink,
                    const Bytes& peer_datagram = {}) {
   for (auto& datagram : std::exchange(tunnel_sink.datagrams, {})) {
     tunnel::FrameReader reader(datagram.bytes);
     for (tunnel::Frame frame; reader.read_frame(frame);) {
+      if (frame.get_kind() == tunnel::FrameKind::PathCheck) {
+        BLOCKNAT_CHECK(
+            peer_datagram.empty()
+                ? datagram.destination == get_border_underlay(1) && frame.get_host_id() == HostId(1)
+                : datagram.destination == get_host_underlay(frame.get_host_id()),
+            "misdirected path check");
+        continue;
+      }
       BLOCKNAT_CHECK(frame.get_host_id() != HostId(2) ||
                          !std::ranges::search(peer_datagram, frame.get_bytes()).empty(),
                      "frame for a host without a lease");

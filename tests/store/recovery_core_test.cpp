@@ -25,6 +25,7 @@ class RecoveryCoreTest : public testing::Test, RecoveryActions {
     status.set_sequence(++peer_sequence);
     status.set_phase(RecoveryStatus::STOPPED);
     status.set_promised_epoch(core.get_promised_epoch());
+    status.set_round_token(sent_status.round_token());
     if (index) {
       status.mutable_log_position()->set_epoch(kEpoch);
       status.mutable_log_position()->set_term(1);
@@ -57,7 +58,20 @@ class RecoveryCoreTest : public testing::Test, RecoveryActions {
 
   std::vector<BorderWitness> build_promising_borders() const {
     const std::uint64_t epoch = core.get_promised_epoch();
-    return {{"x", epoch, kHead, true}, {"y", epoch, kHead, true}, {"z", epoch, kHead, true}};
+    const std::uint64_t token = core.get_store_status({}, false).round_token;
+    return {{"x", epoch, kHead, true, kHead, 1, token},
+            {"y", epoch, kHead, true, kHead, 2, token},
+            {"z", epoch, kHead, true, kHead, 3, token}};
+  }
+
+  /// Answers both rounds for "b" and the borders. `change_last_border` edits the reports of "z".
+  void answer_rounds(const std::function<void(BorderWitness&)>& change_last_border) {
+    for (int round = 0; round < 2; ++round) {
+      std::vector<BorderWitness> borders = build_promising_borders();
+      change_last_border(borders.back());
+      core.handle_border_witnesses(borders, time);
+      report_log("b", kOwnIndex);
+    }
   }
 
   std::string get_wait_reason() const { return core.get_store_status({}, false).wait_reason; }
@@ -131,20 +145,33 @@ TEST_F(RecoveryCoreTest, DoesNotSeedWithoutADurablePromise) {
 TEST_F(RecoveryCoreTest, BareMajorityNeedsPromisesFromMoreThanTwoThirdsOfTheBorders) {
   seed_with_bare_majority();
   report_log("c", std::nullopt);
-  const BorderWitness valid = build_promising_borders().back();
-  for (const BorderWitness& invalid :
-       {BorderWitness{"z", kEpoch, kHead, true},
-        BorderWitness{"z", valid.promised_epoch, kHead, false},
-        BorderWitness{"undeclared", valid.promised_epoch, kHead, true},
-        BorderWitness{"z", valid.promised_epoch, {kEpoch, kHead.sequence + 1}, true}}) {
-    std::vector<BorderWitness> borders = build_promising_borders();
-    borders.back() = invalid;
-    core.handle_border_witnesses(borders, time);
-    ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
-  }
-  core.handle_border_witnesses(build_promising_borders(), time);
+  answer_rounds([](BorderWitness& border) { border.promised_epoch = kEpoch; });
+  answer_rounds([](BorderWitness& border) { border.is_caught_up = false; });
+  answer_rounds([](BorderWitness& border) { border.name = "undeclared"; });
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+  answer_rounds([](BorderWitness&) {});
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
   EXPECT_FALSE(core.is_established());
+}
+
+TEST_F(RecoveryCoreTest, WaitsWhileABorderOrAnAgentIsAheadOfTheSeed) {
+  seed_with_bare_majority();
+  answer_rounds([](BorderWitness& border) { ++border.applied_revision.sequence; });
+  EXPECT_THAT(get_wait_reason(), HasSubstr("start: border z has revision 5000000.41"));
+  answer_rounds([](BorderWitness& border) { ++border.agent_revision.sequence; });
+  EXPECT_THAT(get_wait_reason(),
+              HasSubstr("an agent that probes border z has revision 5000000.41"));
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+}
+
+TEST_F(RecoveryCoreTest, CountsOnlyProcessesThatPromiseInBothRounds) {
+  seed_with_bare_majority();
+  answer_rounds([](BorderWitness& border) { border.round_token = 0; });
+  std::uint64_t boot_id = 10;
+  answer_rounds([&](BorderWitness& border) { border.boot_id = ++boot_id; });
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+  answer_rounds([&](BorderWitness& border) { border.boot_id = boot_id; });
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
 }
 
 TEST_F(RecoveryCoreTest, AbandonsItsSeedWhenAFresherLogAppears) {

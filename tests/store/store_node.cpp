@@ -77,6 +77,7 @@ class CommandServer final : public LogStoreObserver {
       if (name == "connect_border") {
         borders_ = {
             {"border-0", status_.requested_epoch_promise, decode_head(command.at("head")), true}};
+        borders_.front().round_token = status_.round_token;
       } else if (name == "partition") {
         set_partition(command.at("addresses").as_array());
       }
@@ -102,6 +103,7 @@ class CommandServer final : public LogStoreObserver {
     status_ = status;
     for (BorderWitness& border : borders_) {
       border.promised_epoch = std::max(border.promised_epoch, status.requested_epoch_promise);
+      border.round_token = status.round_token;
     }
   }
 

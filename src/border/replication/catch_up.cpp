@@ -1,10 +1,22 @@
 #include "border/replication/catch_up.h"
 
+#include <algorithm>
+
 namespace blocknat::border {
 namespace {
 
 /// A lone disk cannot show that it is not the old one.
 constexpr int kMinColdStartDiskCount = 2;
+
+/// Several disks may be old, so they are not used while a reachable node has a newer state.
+bool is_newer_state_reachable(const CatchUpEvidence& evidence) {
+  const Revision& applied = evidence.state->get_revision();
+  return applied.is_before(evidence.announced_head) ||
+         std::ranges::any_of(*evidence.peers, [&](const auto& entry) {
+           return entry.second.is_fresh && entry.second.is_alive(evidence.current_time) &&
+                  applied.is_before(entry.second.revision);
+         });
+}
 
 }  // namespace
 
@@ -48,8 +60,9 @@ CatchUpSource evaluate_catch_up(const CatchUpEvidence& evidence) {
   }
   const bool has_quorum =
       disk_count >= kMinColdStartDiskCount && 3 * disk_count > 2 * members.size();
-  return has_quorum && evidence.uptime >= kColdStartDelay ? CatchUpSource::Disks
-                                                          : CatchUpSource::None;
+  return has_quorum && evidence.uptime >= kColdStartDelay && !is_newer_state_reachable(evidence)
+             ? CatchUpSource::Disks
+             : CatchUpSource::None;
 }
 
 }  // namespace blocknat::border

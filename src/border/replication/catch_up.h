@@ -22,8 +22,11 @@ struct CatchUpEvidence {
   const PeerMap* peers = nullptr;
   /// The head that a controller read from a quorum after this process started.
   std::optional<Revision> confirmed_head;
+  /// The newest head among the controllers that are reachable now.
+  Revision announced_head;
   bool has_disk_state = false;
   Duration uptime{};
+  MonotonicTime current_time;
 };
 
 /// Rule S9. Returns CatchUpSource::None until the state has every fence that passed its rounds.

@@ -7,6 +7,8 @@ namespace blocknat::controller {
 namespace {
 
 constexpr Duration kStallThreshold = 1s;
+/// An agent whose controller is unreachable needs up to 4 s to notice and to choose another.
+constexpr Duration kMinMembershipDelay = 6s;
 
 bool has_leased_block(const LeaseMap& leases, HostId host_id) {
   return std::ranges::any_of(leases.get_host_blocks(host_id), [](const HostBlock& block) {
@@ -24,17 +26,20 @@ bool is_mass_silence(std::size_t silent_count, std::size_t holder_count) {
 
 std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_time) {
   if (current_time - std::exchange(check_time_, current_time) > kStallThreshold) {
-    observation_start_time_ = current_time;
+    observation_start_time_ = std::max(observation_start_time_, current_time);
   }
   // A host probes only the members that it knows, so it needs time to learn of a change.
   std::vector<std::uint32_t> member_uids;
   for (const proto::Border& member : view_.get_member_borders()) {
     member_uids.push_back(member.uid());
   }
-  if (std::exchange(member_uids_, member_uids) != member_uids) {
-    observation_start_time_ = current_time;
-  }
   const Duration host_timeout = view_.get_host_timeout();
+  if (member_uids_ != member_uids) {
+    const Duration delay =
+        member_uids_.empty() ? host_timeout : std::max(host_timeout, kMinMembershipDelay);
+    observation_start_time_ = current_time + delay - host_timeout;
+    member_uids_ = std::move(member_uids);
+  }
   std::vector<HostId> expired_hosts;
   std::size_t holder_count = 0;
   std::size_t silent_count = 0;

@@ -29,6 +29,9 @@ class HostDirectory {
   /// Returns whether peers need `heartbeat`, which is not yet recorded, and if so notes the time.
   bool claim_relay(const proto::HostHeartbeat& heartbeat, MonotonicTime current_time);
   void record_heartbeat(const proto::HostHeartbeat& heartbeat, MonotonicTime current_time);
+  void record_request(HostId host_id, MonotonicTime current_time) {
+    records_[host_id].report_time = current_time;
+  }
   void record_border_liveness(const proto::BorderLiveness& liveness, MonotonicTime current_time);
   void remove_undeclared_hosts(const ResourceSet& resources);
   /// Returns an empty record for a host that has not been heard.

@@ -20,7 +20,8 @@ std::uint64_t get_border_quorum_sequence(const LogReplica& log, const ClusterSta
   std::vector<std::uint64_t> sequences;
   for (const proto::Border& member : members) {
     const BorderRecord* border = borders.find_record(member.name());
-    if (border != nullptr &&
+    // An unconfirmed border may have lost its promise to a later epoch with its disk.
+    if (border != nullptr && !border->report.unconfirmed() &&
         border->report.promised_epoch() <= log.get_committed_revision().epoch) {
       sequences.push_back(log.get_shared_sequence(from_proto(border->report.durable_revision())));
     }

@@ -57,7 +57,9 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
         current_time < stream.heartbeat_time) {
       continue;
     }
-    *update.mutable_head() = to_proto(log_.get_committed_revision());
+    if (can_publish_log()) {
+      *update.mutable_head() = to_proto(log_.get_committed_revision());
+    }
     update.set_round_token(announcement.round_token);
     update.set_promised_epoch(announcement.promised_epoch);
     if (stream.is_confirmed && !stream.is_caught_up) {
@@ -67,6 +69,12 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
     stream.heartbeat_time = current_time + kHeartbeatInterval;
     output_.send_border_update(session_id, update);
   }
+}
+
+// Until an epoch has an entry, the end of the log that it inherited may be on the seed's disk
+// alone. If that disk were lost, a border with those entries would block every cold start (S3).
+bool BorderPublisher::can_publish_log() const {
+  return loader_.is_loaded() && log_.get_committed_revision().epoch == loader_.get_epoch();
 }
 
 bool BorderPublisher::confirm_head(Stream& stream) const {
@@ -84,7 +92,7 @@ bool BorderPublisher::confirm_head(Stream& stream) const {
 void BorderPublisher::add_log_data(Stream& stream, bool is_leader, MonotonicTime current_time,
                                    proto::BorderUpdate& update) {
   const Revision& committed = log_.get_committed_revision();
-  if (!loader_.is_loaded() || !stream.applied_revision.is_before(committed)) {
+  if (!can_publish_log() || !stream.applied_revision.is_before(committed)) {
     stream.progress_time = current_time;
     return;
   }

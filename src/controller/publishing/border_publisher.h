@@ -54,6 +54,7 @@ class BorderPublisher {
 
   void add_log_data(Stream& stream, bool is_leader, MonotonicTime current_time,
                     proto::BorderUpdate& update);
+  bool can_publish_log() const;
   bool can_send_entries_after(const Revision& revision) const;
   /// Returns whether the shared snapshot is usable, encoding a new one if necessary.
   bool prepare_snapshot(MonotonicTime current_time);
