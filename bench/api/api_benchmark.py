@@ -3,29 +3,28 @@
 
 import argparse
 import concurrent.futures
-import contextlib
 import gc
 import http.client
 import json
 import os
 import pathlib
 import random
-import signal
 import socket
 import ssl
 import statistics
 import struct
 import subprocess
-import tempfile
+import sys
 import threading
 import time
-from collections.abc import Iterator
 from typing import Any
 
 import yaml
 
-BENCHMARK_DIRECTORY = pathlib.Path(__file__).resolve().parent
-BLOCKNAT = BENCHMARK_DIRECTORY.parents[1] / "build/bin/blocknat"
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2]))
+from bench import simulator  # noqa: E402
+
+STAGES = ["reads", "creation", "apply", "backup"]
 CONNECTION_COUNT = 32
 LINK_PORT = 7420
 VM_ADDRESS = "10.255.0.5"
@@ -51,7 +50,7 @@ class ApiClient(threading.local):
 
 
 def run_cli(*arguments: str) -> str:
-    return subprocess.run([BLOCKNAT, *arguments], check=True, text=True, stdout=subprocess.PIPE).stdout
+    return subprocess.run(["blocknat", *arguments], check=True, text=True, stdout=subprocess.PIPE).stdout
 
 
 def time_cli(*arguments: str) -> float:
@@ -65,22 +64,12 @@ def print_times(label: str, seconds: list[float]) -> None:
           flush=True)
 
 
-@contextlib.contextmanager
-def start_cluster(directory: pathlib.Path, scenario: str) -> Iterator[ApiClient]:
-    context_path = directory / "cluster/context.yaml"
-    os.environ["BLOCKNAT_CONTEXT"] = str(context_path)
-    command = [str(BLOCKNAT), "sim", "run", scenario, "--hosts-per-process", "500",
-               "--work-directory", str(context_path.parent)]
-    log_path = directory / "sim.log"
-    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as simulator:
-        try:
-            while subprocess.run([BLOCKNAT, "get", "settings"], capture_output=True).returncode != 0:
-                if simulator.poll() is not None:
-                    raise RuntimeError(f"the cluster did not start: {log_path.read_text()}")
-                time.sleep(0.5)
-            yield ApiClient(context_path)
-        finally:
-            simulator.send_signal(signal.SIGINT)
+def wait_for_api(run: simulator.SimulatorRun) -> ApiClient:
+    os.environ["BLOCKNAT_CONTEXT"] = str(run.context_path)
+    while subprocess.run(["blocknat", "get", "settings"], capture_output=True).returncode != 0:
+        run.check_running()
+        time.sleep(0.5)
+    return ApiClient(run.context_path)
 
 
 def wait_for_traffic(client: ApiClient) -> None:
@@ -176,22 +165,31 @@ def measure_backup(directory: pathlib.Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scenario", default=str(BENCHMARK_DIRECTORY / "region.yaml"))
+    parser.add_argument("--scenario", type=pathlib.Path, default=pathlib.Path(__file__).with_name("region.yaml"))
+    parser.add_argument("--binary-directory", type=pathlib.Path, default=simulator.BINARY_DIRECTORY)
+    parser.add_argument("--stages", nargs="+", choices=STAGES, default=STAGES)
     parser.add_argument("--rate", type=int, default=200, help="VM creations per second")
     parser.add_argument("--duration", type=int, default=20, help="seconds of VM creation")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as name, start_cluster(pathlib.Path(name), options.scenario) as client:
+    os.environ["PATH"] = f"{options.binary_directory.resolve()}:{os.environ['PATH']}"
+    with simulator.start_simulator(simulator.read_scenario(options.scenario), ["--hosts-per-process=500"],
+                                   options.binary_directory) as run:
+        client = wait_for_api(run)
         wait_for_traffic(client)
         status = client.send_request("GET", "/v1/status")
-        print(f"{status['hosts']['total']} hosts, {status['vms']} VMs, {status['blocks']['leased']} leases")
-        measure_reads(client)
-        measure_vm_creation(client, options.rate, options.duration)
-        measure_bulk_apply(client, pathlib.Path(name))
-        logs = "".join(path.read_text() for path in pathlib.Path(name).glob("cluster/logs/controller-*.log"))
+        print(f"{status['hosts']['total']} hosts, {status['vms']} VMs, {status['blocks']['leased']} leases", flush=True)
+        if "reads" in options.stages:
+            measure_reads(client)
+        if "creation" in options.stages:
+            measure_vm_creation(client, options.rate, options.duration)
+        if "apply" in options.stages:
+            measure_bulk_apply(client, run.work_directory)
+        logs = "".join(path.read_text() for path in run.work_directory.glob("logs/controller-*.log"))
         print(f"{logs.count('leading from revision')} leader term(s)")
-        wait_for_traffic(client)
-        print(f"{client.send_request('GET', '/v1/status')['blocks']['leased']} leases in the backup")
-        measure_backup(pathlib.Path(name))
+        if "backup" in options.stages:
+            wait_for_traffic(client)
+            print(f"{client.send_request('GET', '/v1/status')['blocks']['leased']} leases in the backup")
+            measure_backup(run.work_directory)
 
 
 if __name__ == "__main__":

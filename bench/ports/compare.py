@@ -7,27 +7,27 @@ import concurrent.futures
 import copy
 import json
 import re
-import subprocess
-import urllib.request
+import shutil
+import sys
 from pathlib import Path
-from typing import Any
 
 import psutil
-import yaml
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-SCENARIO_DIRECTORY = REPOSITORY / "scenarios/ports"
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from bench import simulator  # noqa: E402
+
+SCENARIO_DIRECTORY = simulator.SCENARIO_DIRECTORY / "ports"
 SCRAPE_INTERVAL_SECONDS = 1
 COLUMNS = ["case", "refused", "failed", "violations", "crawler/s", "peak leases", "utilization", "grants/s",
            "grant p99", "waited", "set-up p99"]
 
-Document = dict[str, Any]
+Document = simulator.Document
 Samples = dict[tuple[str, str], float]
 
 
 def make_crawler_case(factor: int, crawler_count: int = 1, destination_count: int = 1, **gateway: int) -> Document:
     """Returns the crawler scenario with `crawler_count` crawlers, each at `factor` times its rate."""
-    scenario: Document = yaml.safe_load((SCENARIO_DIRECTORY / "crawler.yaml").read_text())
+    scenario = simulator.read_scenario(SCENARIO_DIRECTORY / "crawler.yaml")
     scenario["topology"]["tenants"][0]["gateway"] = gateway
     crawler = scenario["traffic"][0]
     crawler["rate"] *= factor * crawler_count
@@ -59,7 +59,7 @@ def make_cases() -> dict[str, Document]:
         cases[f"10x-block{block_size}"] = make_crawler_case(10, block_size=block_size)
     for path in sorted(SCENARIO_DIRECTORY.glob("*.yaml")):
         if path.stem != "crawler":
-            cases[path.stem] = yaml.safe_load(path.read_text())
+            cases[path.stem] = simulator.read_scenario(path)
     for block_size in (16, 256):
         scenario = cases[f"burst-block{block_size}"] = copy.deepcopy(cases["burst"])
         scenario["topology"]["tenants"][0]["gateway"] = {"block_size": block_size}
@@ -68,15 +68,14 @@ def make_cases() -> dict[str, Document]:
 
 def scrape_agent(endpoint: str) -> Samples:
     """Returns the unlabelled samples and histogram buckets of one agent, by name and bound."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{endpoint}/metrics", timeout=2) as response:
-        samples = re.findall(r'^(\w+)(?:\{le="(.*)"\})? (\S+)$', response.read().decode(), re.MULTILINE)
+    text = simulator.fetch_text(f"http://{endpoint}/metrics")
+    samples = re.findall(r'^(\w+)(?:\{le="(.*)"\})? (\S+)$', text, re.MULTILINE)
     return {(name, bound): float(value) for name, bound, value in samples}
 
 
-def scrape_agents(simulator: psutil.Popen, samples_by_agent: dict[str, list[Samples]]) -> None:
-    """Appends a scrape of each agent of `simulator`. Earlier scrapes are dropped until it has a flow."""
-    for child in simulator.children(recursive=True):
+def scrape_agents(process: psutil.Process, samples_by_agent: dict[str, list[Samples]]) -> None:
+    """Appends a scrape of each agent below `process`. Earlier scrapes are dropped until it has a flow."""
+    for child in process.children(recursive=True):
         try:
             match = re.search(r"blocknat-agent .*--metrics[ =](\S+)", " ".join(child.cmdline()))
             if match:
@@ -92,12 +91,13 @@ def run_case(name: str, scenario: Document, options: argparse.Namespace) -> list
     stem = options.output_directory / name
     stem.with_suffix(".yaml").write_text(json.dumps(scenario))
     stem.with_suffix(".json").unlink(missing_ok=True)
-    command = [options.binary_directory / "blocknat", "sim", "run", stem.with_suffix(".yaml"),
-               "--report", stem.with_suffix(".json")]
     samples_by_agent: dict[str, list[Samples]] = {}
-    with stem.with_suffix(".log").open("w") as log, psutil.Popen(command, stdout=log, stderr=subprocess.STDOUT) as run:
-        while psutil.wait_procs([run], timeout=SCRAPE_INTERVAL_SECONDS)[1]:
-            scrape_agents(run, samples_by_agent)
+    with simulator.start_simulator(scenario, binary_directory=options.binary_directory) as run:
+        process = psutil.Process(run.process.pid)
+        while psutil.wait_procs([process], timeout=SCRAPE_INTERVAL_SECONDS)[1]:
+            scrape_agents(process, samples_by_agent)
+        for path in filter(Path.exists, [run.log_path, run.report_path]):
+            shutil.copy(path, stem.with_suffix(path.suffix))
     if not stem.with_suffix(".json").exists():
         return [name, f"no report: see {stem.with_suffix('.log')}"]
     totals: Samples = collections.defaultdict(float)
@@ -133,8 +133,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("pattern", nargs="?", default="", help="regular expression that selects cases by name")
     parser.add_argument("--jobs", type=int, default=1, help="clusters that run at the same time")
-    parser.add_argument("--binary-directory", type=Path, default=REPOSITORY / "build/bin")
-    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "build/ports")
+    parser.add_argument("--binary-directory", type=Path, default=simulator.BINARY_DIRECTORY)
+    parser.add_argument("--output-directory", type=Path, default=simulator.REPOSITORY_DIRECTORY / "build/ports")
     options = parser.parse_args()
     cases = {name: scenario for name, scenario in make_cases().items() if re.search(options.pattern, name)}
     if not cases:

@@ -7,15 +7,13 @@ drift in the machine's speed affects them alike. Unknown options go to `blocknat
 
 import argparse
 import itertools
-import json
 import pathlib
-import subprocess
-import tempfile
+import sys
 from typing import Any
 
-import yaml
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2]))
+from bench import simulator  # noqa: E402
 
-REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
 COLUMNS = ["Build", "Hosts", "Hosts per process", "Connections/s", "Per NAT core", "Live", "Leases",
            "Set-up p50 / p99 / p99.9 / max (ms)", "Refused or failed", "Violations",
            "Cores: agent / border / controller / store / simulator"]
@@ -23,8 +21,8 @@ COLUMNS = ["Build", "Hosts", "Hosts per process", "Connections/s", "Per NAT core
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
-    parser.add_argument("--scenario", type=pathlib.Path, default=REPOSITORY_DIRECTORY / "scenarios/region/peak.yaml")
-    parser.add_argument("--builds", type=pathlib.Path, nargs="+", default=[REPOSITORY_DIRECTORY / "build/bin"],
+    parser.add_argument("--scenario", type=pathlib.Path, default=simulator.SCENARIO_DIRECTORY / "region/peak.yaml")
+    parser.add_argument("--builds", type=pathlib.Path, nargs="+", default=[simulator.BINARY_DIRECTORY],
                         help="directories with the programs")
     parser.add_argument("--loads", type=float, nargs="+", default=[1.0], help="factors on the rate per VM")
     parser.add_argument("--sizes", type=float, nargs="+", default=[1.0],
@@ -37,25 +35,13 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
 
 
 def make_scenario(options: argparse.Namespace, size: float) -> dict[str, Any]:
-    scenario: dict[str, Any] = yaml.safe_load(options.scenario.read_text())
+    scenario = simulator.read_scenario(options.scenario)
     scenario["warmup"] = options.warmup or scenario["warmup"]
     scenario["duration"] = options.duration or scenario["duration"]
     for section in [scenario["topology"], *scenario["topology"]["tenants"]]:
         for key in section.keys() & {"hosts", "borders", "count", "vms"}:
             section[key] = max(1, round(section[key] * size))
     return scenario
-
-
-def run_scenario(build: pathlib.Path, scenario: dict[str, Any], arguments: list[str]) -> dict[str, Any]:
-    """Returns the report, also of a run that misses its expectations."""
-    with tempfile.TemporaryDirectory() as directory:
-        pathlib.Path(directory, "scenario.yaml").write_text(yaml.safe_dump(scenario))
-        result = subprocess.run([build.resolve() / "blocknat-sim", "run", "scenario.yaml", "--report=report.json",
-                                 "--work-directory=work", *arguments], cwd=directory, capture_output=True, text=True)
-        if result.returncode not in (0, 1):
-            raise SystemExit(result.stderr)
-        report: dict[str, Any] = json.loads(pathlib.Path(directory, "report.json").read_text())
-        return report
 
 
 def format_measurements(report: dict[str, Any]) -> list[str]:
@@ -83,7 +69,7 @@ def main() -> None:
             range(len(options.builds))):
         scenario = make_scenario(options, size)
         arguments = [f"--rate-scale={size * load}", f"--hosts-per-process={hosts_per_process}", *extra_arguments]
-        report = run_scenario(options.builds[build_index], scenario, arguments)
+        report = simulator.run_scenario(scenario, arguments, options.builds[build_index])
         print_row([str(build_index), str(scenario["topology"]["hosts"]), *format_measurements(report)])
 
 

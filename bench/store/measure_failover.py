@@ -7,16 +7,15 @@ import contextlib
 import json
 import pathlib
 import statistics
-import subprocess
 import sys
-import tempfile
 import threading
 import time
-import urllib.request
 
 import yaml
 
-REPOSITORY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2]
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2]))
+from bench import simulator  # noqa: E402
+
 FAULT_INTERVAL_SECONDS = 10
 POLL_INTERVAL_SECONDS = 0.01
 FAULTS: dict[str, list[dict[str, object]]] = {
@@ -41,10 +40,10 @@ def build_scenario(fault_names: list[str]) -> dict[str, object]:
 
 
 def poll_lease_count(address: str, samples: list[tuple[float, int]]) -> None:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
-        with contextlib.suppress(OSError), opener.open(f"http://{address}:9470/status", timeout=1) as response:
-            samples.append((time.monotonic(), json.load(response)["lease_count"]))
+        with contextlib.suppress(OSError):
+            status = json.loads(simulator.fetch_text(f"http://{address}:9470/status", timeout_seconds=1))
+            samples.append((time.monotonic(), status["lease_count"]))
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
@@ -64,25 +63,20 @@ def main() -> int:
     parser.add_argument("--repeats", type=int, default=5, choices=range(1, 11))
     fault_names = list(FAULTS) * parser.parse_args().repeats
     samples: list[tuple[float, int]] = []
-    with tempfile.TemporaryDirectory() as directory_name:
-        directory = pathlib.Path(directory_name)
-        (directory / "scenario.yaml").write_text(json.dumps(build_scenario(fault_names)))
-        with subprocess.Popen([REPOSITORY_DIRECTORY / "build/bin/blocknat", "sim", "run", directory / "scenario.yaml",
-                               "--work-directory", directory / "cluster"],
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
-            assert run.stdout
-            next(line for line in run.stdout if "connections/s" in line)
-            for server in yaml.safe_load((directory / "cluster/context.yaml").read_text())["servers"]:
-                threading.Thread(target=poll_lease_count, args=(server.split(":")[0], samples), daemon=True).start()
-            next(line for line in run.stdout if "fault started" in line)
-            first_fault_time = time.monotonic()
-            print(*run.stdout.readlines()[-3:], sep="")
+    with simulator.start_simulator(build_scenario(fault_names)) as run:
+        run.wait_for_log_text("connections/s")
+        for server in yaml.safe_load(run.context_path.read_text())["servers"]:
+            threading.Thread(target=poll_lease_count, args=(server.split(":")[0], samples), daemon=True).start()
+        run.wait_for_log_text("fault started")
+        first_fault_time = time.monotonic()
+        exit_status = run.process.wait()
+        print(*run.log_path.read_text().splitlines()[-3:], sep="\n")
     gaps = collections.defaultdict(list)
     for index, name in enumerate(fault_names):
         gaps[name].append(find_longest_gap(samples, first_fault_time + index * FAULT_INTERVAL_SECONDS))
     for name, values in gaps.items():
         print(f"{name:26} median {statistics.median(values):.2f} s, range {min(values):.2f} to {max(values):.2f} s")
-    return run.returncode
+    return exit_status
 
 
 if __name__ == "__main__":
