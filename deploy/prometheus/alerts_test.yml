@@ -73,3 +73,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, role: agent, node: stale}
             exp_annotations: {summary: The certificate of agent stale expires within 30 days.}
+
+  - name: refusals at a VM's limit and at a host's limit alert
+    interval: 1m
+    input_series:
+      - {series: 'blocknat_cluster_has_leader', values: 1+0x20}
+      - {series: 'blocknat_border_condition{condition="healthy"}', values: 1+0x20}
+      - {series: 'blocknat_gateway_refusals_total{gateway="shop", reason="vm_port_limit"}', values: 0+5x20}
+      - {series: 'blocknat_agent_refusals_total{reason="flow_table_full"}', values: 0+5x20}
+    promql_expr_test:
+      - expr: *all_alerts
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="BlocknatVmLimitReached"}', value: 1}
+          - {labels: '{alertname="BlocknatHostRefusingConnections"}', value: 1}

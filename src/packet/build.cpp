@@ -9,6 +9,8 @@
 namespace blocknat {
 namespace {
 
+constexpr std::uint8_t kDscpMask = 0xfc;
+
 template <typename Header>
 std::span<std::uint8_t> assemble_packet(std::span<std::uint8_t> buffer, IpProtocol protocol,
                                         Ipv4Address source, Ipv4Address destination,
@@ -105,8 +107,13 @@ std::span<std::uint8_t> build_icmp_error(std::span<std::uint8_t> buffer,
   icmp.type = fields.type;
   icmp.code = fields.code;
   icmp.sequence.set(fields.next_hop_mtu);
-  return assemble_packet(buffer, IpProtocol::Icmp, fields.source, Ipv4Address(ip.source.get()),
-                         icmp, offending_packet.first(quote_length));
+  const auto error =
+      assemble_packet(buffer, IpProtocol::Icmp, fields.source, Ipv4Address(ip.source.get()), icmp,
+                      offending_packet.first(quote_length));
+  // RFC 5508, REQ-10d. The ECN bits stay 0.
+  view_header<Ipv4Header>(error.data()).type_of_service = ip.type_of_service & kDscpMask;
+  fill_ipv4_checksum(error.data());
+  return error;
 }
 
 std::span<std::uint8_t> build_rejection(std::span<std::uint8_t> buffer,

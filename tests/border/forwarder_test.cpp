@@ -243,6 +243,15 @@ TEST_F(ForwarderTest, RoutesIcmpErrorsByTheQuotedPacket) {
   EXPECT_THAT(uplink_.packets, ElementsAre(outbound_error));
 }
 
+TEST_F(ForwarderTest, HairpinsAnIcmpErrorToTheQuotedSender) {
+  const Bytes error = make_icmp_error(
+      kPublicAddress, make_udp_packet({kPublicAddress, kOtherBlock.first_port}, kPublicEndpoint));
+  send_outbound(kHolder, lease_id_, error);
+
+  EXPECT_THAT(take_deliveries(), ElementsAre(make_delivery(kOtherHost, other_lease_id_, error)));
+  EXPECT_THAT(uplink_.packets, IsEmpty());
+}
+
 TEST_F(ForwarderTest, AnswersAPeerOfARevokedBlockOncePerSecond) {
   log_.fence_block(kBlock);
   publish_log();

@@ -55,8 +55,13 @@ bool track_tcp_transition(TranslatorState& state, std::uint32_t flow_index, Dire
   const TcpSegment segment = read_tcp_segment(packet, parsed);
   const std::uint8_t window_scale =
       segment.flags & kTcpSyn ? process_handshake_options(state, packet, parsed) : kNoWindowScale;
-  switch (advance_tcp_state(flow, direction, segment, window_scale)) {
+  const TcpVerdict verdict = advance_tcp_state(flow, direction, segment, window_scale);
+  if (verdict < TcpVerdict::InexactReset) [[likely]] {
+    flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
+  }
+  switch (verdict) {
     case TcpVerdict::Forward:
+    case TcpVerdict::InexactReset:
       return true;
     case TcpVerdict::Close:
       close_flow(state, flow_index, segment.flags & kTcpRst ? FlowEvent::Reset : FlowEvent::Closed);

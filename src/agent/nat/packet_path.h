@@ -151,10 +151,8 @@ template <Direction PacketDirection>
   bool is_accepted = true;
   if (parsed.protocol == IpProtocol::Tcp) {
     is_accepted = track_tcp_transition(state, flow_index, PacketDirection, packet, parsed);
-  } else if (!kIsOutbound) {
-    flow.state = FlowState::Established;
-  }
-  if (is_accepted) [[likely]] {
+  } else {
+    flow.state = kIsOutbound ? flow.state : FlowState::Established;
     flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
   }
   if (state.offload != nullptr && flow.is_live()) {

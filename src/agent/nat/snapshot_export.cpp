@@ -43,6 +43,25 @@ void encode_pool(const Pool& pool, Snapshot::Pool& message) {
   }
 }
 
+void encode_vm_counters(const TranslatorState& state, VmIndex index,
+                        Snapshot::VmCounters& message) {
+  const VmStatus& status = state.vm_statuses[index];
+  message.set_created_flows(state.vms[index].created_flows);
+  message.set_idle_expired_flows(status.idle_expired_flows);
+  message.set_spoofed_packets(status.spoofed_packets);
+  if (status.refusals.get_total() == 0) {
+    return;
+  }
+  for (std::size_t value = 0; value < status.refusals.values.size(); ++value) {
+    const auto reason = static_cast<RefusalReason>(value);
+    (*message.mutable_refusals())[std::string(to_string(reason))] = status.refusals[reason];
+  }
+  message.set_last_refusal_reason(std::string(to_string(status.last_refusal_reason)));
+  message.set_last_refused_address(status.last_refused_destination.address.get_value());
+  message.set_last_refused_port(status.last_refused_destination.port);
+  message.set_last_refusal_age_s((state.clock.get_current_time() - status.last_refusal_time) / 1s);
+}
+
 void encode_vm(const TranslatorState& state, VmIndex index, Snapshot::Vm& message) {
   const VmConfig& config = state.vm_statuses[index].config;
   message.set_index(index);
@@ -50,6 +69,7 @@ void encode_vm(const TranslatorState& state, VmIndex index, Snapshot::Vm& messag
   message.set_gateway_id(config.gateway_id.get_value());
   message.set_address(config.address.get_value());
   message.set_port_handle(config.port_handle);
+  encode_vm_counters(state, index, *message.mutable_counters());
   message.set_public_address(state.vms[index].public_address.get_value());
 }
 

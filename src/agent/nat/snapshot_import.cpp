@@ -74,6 +74,25 @@ bool is_attached(const TranslatorState& state, std::uint32_t vm_index) {
   return vm_index < state.vms.size() && state.vms[vm_index].is_attached;
 }
 
+void import_vm_counters(TranslatorState& state, VmIndex index,
+                        const Snapshot::VmCounters& message) {
+  VmStatus& status = state.vm_statuses[index];
+  state.vms[index].created_flows = message.created_flows();
+  status.idle_expired_flows = message.idle_expired_flows();
+  status.spoofed_packets = message.spoofed_packets();
+  for (std::size_t value = 0; value < status.refusals.values.size(); ++value) {
+    const auto reason = static_cast<RefusalReason>(value);
+    const std::string name(to_string(reason));
+    status.refusals[reason] = message.refusals().contains(name) ? message.refusals().at(name) : 0;
+    if (name == message.last_refusal_reason()) {
+      status.last_refusal_reason = reason;
+    }
+  }
+  status.last_refused_destination = {Ipv4Address(message.last_refused_address()),
+                                     static_cast<std::uint16_t>(message.last_refused_port())};
+  status.last_refusal_time = state.clock.get_current_time() - message.last_refusal_age_s() * 1s;
+}
+
 Status import_vm(TranslatorState& state, const Snapshot::Vm& message) {
   const VmConfig config{VmId(message.vm_id()), GatewayId(message.gateway_id()),
                         Ipv4Address(message.address()), message.port_handle()};
@@ -84,6 +103,7 @@ Status import_vm(TranslatorState& state, const Snapshot::Vm& message) {
   }
   state.attach_vm(static_cast<VmIndex>(message.index()), config).public_address =
       Ipv4Address(message.public_address());
+  import_vm_counters(state, static_cast<VmIndex>(message.index()), message.counters());
   return {};
 }
 

@@ -99,6 +99,9 @@ TEST_F(AllocationTest, KeepsAVmOnOneAddressWhileThatHasRoom) {
     EXPECT_EQ(endpoints[index].address, index < 128 ? kPublicAddress : kSecondAddress);
   }
   EXPECT_EQ(send_datagram(vm, 1, kOtherServer)->address, kPublicAddress);
+  EXPECT_EQ(open_connection({vm}).public_endpoint.address, kPublicAddress);
+  const auto echo = send_outbound(vm, make_echo_packet({kVmAddress, kServer.address}));
+  EXPECT_EQ(parse_valid_packet(echo.value()).source.address, kPublicAddress);
 }
 
 TEST_F(AllocationTest, RefusesEverySynPastThePortLimitAndCountsItForTheVm) {

@@ -55,6 +55,24 @@ TEST_F(HandoverTest, KeepsFlowsHoldsAndPendingPackets) {
   EXPECT_EQ(get_counters().held_tuple_count, 1U);
 }
 
+TEST_F(HandoverTest, KeepsTheCountersOfAVm) {
+  deny_grants();
+  open_connection({vm});
+  advance_time(7441s);
+  EXPECT_EQ(open_udp_flows(vm, 66).size(), 64U);
+  EXPECT_FALSE(send_outbound(vm, make_udp_packet({{10, 0, 0, 6}, 1}, kServer)));
+  advance_time(5s);
+  replace_translator();
+
+  const VmStatus status = translator->list_vms().at(0);
+  EXPECT_EQ(status.created_flows, 65U);
+  EXPECT_EQ(status.idle_expired_flows, 1U);
+  EXPECT_EQ(status.spoofed_packets, 1U);
+  EXPECT_EQ(status.refusals[status.last_refusal_reason], 2U);
+  EXPECT_EQ(status.last_refused_destination, kServer);
+  EXPECT_EQ(status.last_refusal_time, current_time - 5s);
+}
+
 TEST_F(HandoverTest, RejectsAMalformedSnapshot) {
   for (const char* snapshot : {"", "\xff\xff", "\x08\x02"}) {
     EXPECT_FALSE(Translator(options, sink, current_time).import_state(snapshot, current_time));

@@ -71,6 +71,36 @@ TEST_F(TcpTest, OnlyAnExactResetEndsTheFlow) {
   EXPECT_EQ(get_counters().live_flow_count, 0U);
 }
 
+TEST_F(TcpTest, InexactResetsAndFilteredSegmentsDoNotRefreshTheFlow) {
+  Connection connection = open_connection({vm});
+  advance_time(7000s);
+  EXPECT_TRUE(send_server_segment_at(connection, 1000, kTcpRst));
+  EXPECT_FALSE(send_server_segment_at(connection, 1'000'000, kTcpAck, 100));
+  connection.client_sequence += 1000;
+  EXPECT_TRUE(send_from_client(connection, kTcpRst));
+  advance_time(441s);
+  EXPECT_EQ(get_counters().idle_expired_flows, 1U);
+}
+
+TEST_F(TcpTest, ResetFlowKeepsItsStateForTheReuseDelay) {
+  for (const Duration delay : {59s, 62s}) {
+    Connection connection = open_connection({vm, {kVmAddress, ++last_client_port}});
+    ASSERT_TRUE(send_server_segment_at(connection, 0, kTcpRst));
+    advance_time(delay);
+    EXPECT_EQ(send_from_server(connection, kTcpAck, 100), delay < gateway.reuse_delay);
+  }
+}
+
+TEST_F(TcpTest, UnacknowledgedCloseEndsAfterTheTransitoryTimeout) {
+  Connection connection = open_connection({vm});
+  ASSERT_TRUE(send_from_client(connection, kTcpFin | kTcpAck));
+  ASSERT_TRUE(send_from_server(connection, kTcpFin | kTcpAck));
+  advance_time(60s);
+  EXPECT_EQ(get_counters().live_flow_count, 1U);
+  advance_time(1s);
+  EXPECT_EQ(get_counters().live_flow_count, 0U);
+}
+
 TEST_F(TcpTest, SurvivesAForgedResetThatTheVmIgnores) {
   Connection connection = open_connection({vm});
   ASSERT_TRUE(send_from_server(connection, kTcpAck, 1000));

@@ -15,6 +15,8 @@ enum class TcpVerdict : uint8_t {
   Close,
   /// Forward the segment, which shows that an earlier reset did not end the connection.
   Reopen,
+  /// Forward the reset, which neither ends nor refreshes the flow (RFC 7857, section 7.1).
+  InexactReset,
   /// Drop the segment: it does not belong to the connection.
   OutOfWindow,
   /// Drop the segment, a late duplicate on a closed connection, and restart the hold.
@@ -103,7 +105,7 @@ TcpVerdict handle_reset(Connection& flow, Direction direction, const TcpPeerStat
   // The receiver answers any other reset in the window with a challenge ACK (RFC 5961).
   return is_sequence_between(sequence, receiver.acknowledgment - sender.has_sent_fin, sender.end)
              ? record_reset(flow, direction)
-             : TcpVerdict::Forward;
+             : TcpVerdict::InexactReset;
 }
 
 template <typename Connection>
