@@ -1,9 +1,34 @@
 #pragma once
 
+#include <vector>
+
 #include "bench/nftables/frame_socket.h"
 #include "packet/parse.h"
 
 namespace blocknat::bench {
+
+/// What lies between the client and the server.
+enum class Path { Direct, Hypervisor, Border };
+
+struct Traffic {
+  Path path = Path::Direct;
+  bool is_tcp = false;
+  /// A TCP exchange ends at its request, and leaves the connection established.
+  bool stays_open = false;
+  /// The server stores each UDP request in the Recording.
+  bool is_recorded = false;
+  /// Flow `n` goes to destination `n % destination_count`.
+  std::uint32_t destination_count = 1000;
+};
+
+/// A request as the hypervisor sent it.
+struct RecordedRequest {
+  Endpoint source;
+  std::vector<std::uint8_t> outer_headers;
+};
+
+/// Indexed by flow number. On Path::Border the client replays it.
+using Recording = std::vector<RecordedRequest>;
 
 /// Plays both ends of exchanges through a NAT, without per-flow state: each packet carries its flow
 /// number, from which both ends derive, and check, its addresses, ports and payload.
@@ -12,17 +37,13 @@ namespace blocknat::bench {
 /// packets: SYN, SYN-ACK, request, reply, FIN, FIN, ACK.
 class Conversation {
  public:
-  /// Flow `n` goes to destination `n % destination_count`.
-  Conversation(FrameSocket& vm, FrameSocket& server, std::uint32_t destination_count,
-               Ipv4Address expected_source)
-      : vm_(vm),
-        server_(server),
-        destination_count_(destination_count),
-        expected_source_(expected_source) {}
+  Conversation(FrameSocket& client, FrameSocket& server, const Traffic& traffic,
+               Recording& recording)
+      : client_(client), server_(server), traffic_(traffic), recording_(recording) {}
 
-  void start_exchange(IpProtocol protocol, std::uint32_t flow_number);
+  void start_exchange(std::uint32_t flow_number);
   void handle_server_packet(std::span<const std::uint8_t> packet);
-  void handle_vm_packet(std::span<const std::uint8_t> packet);
+  void handle_client_packet(std::span<const std::uint8_t> packet);
 
   std::uint64_t completed_count = 0;
   /// Exchanges that were answered with a reset or an ICMP error.
@@ -31,19 +52,15 @@ class Conversation {
   std::uint64_t invalid_count = 0;
 
  private:
-  Endpoint get_vm_endpoint(std::uint32_t flow_number) const;
+  Endpoint get_client_endpoint(std::uint32_t flow_number) const;
   Endpoint get_server_endpoint(std::uint32_t flow_number) const;
   void answer_segment(FrameSocket& socket, std::span<const std::uint8_t> packet,
                       const ParsedPacket& parsed, std::uint32_t flow_number);
 
-  FrameSocket& vm_;
+  FrameSocket& client_;
   FrameSocket& server_;
-  std::uint32_t destination_count_;
-  /// The source address that the server must see.
-  Ipv4Address expected_source_;
+  Traffic traffic_;
+  Recording& recording_;
 };
-
-inline constexpr Ipv4Address kVmAddress(10, 0, 0, 5);
-inline constexpr Ipv4Address kPublicAddress(203, 0, 113, 1);
 
 }  // namespace blocknat::bench

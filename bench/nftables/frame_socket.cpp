@@ -6,6 +6,8 @@
 #include <net/if.h>
 #include <sched.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "io/device/interfaces.h"
 #include "packet/checksum.h"
@@ -37,9 +39,9 @@ void accept_only_server_traffic(const FileDescriptor& descriptor, std::uint32_t 
   set_option(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{program.size(), program.data()});
 }
 
-void steer_by_dscp(const FileDescriptor& descriptor, std::uint32_t packet_offset) {
+void steer_by_dscp(const FileDescriptor& descriptor, int group_id, std::uint32_t packet_offset) {
   set_option(descriptor, SOL_PACKET, PACKET_FANOUT,
-             (PACKET_FANOUT_CBPF | kFanoutIgnoreOutgoing) << 16 | (getpid() & 0xffff));
+             (PACKET_FANOUT_CBPF | kFanoutIgnoreOutgoing) << 16 | group_id);
   auto program = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, packet_offset + 1),
       BPF_STMT(BPF_ALU | BPF_RSH, 2),
@@ -73,12 +75,12 @@ FrameSocket::FrameSocket(const Tap& tap, unsigned thread_index)
                             .sll_ifindex = static_cast<int>(if_nametoindex(tap.device.c_str()))};
   BLOCKNAT_CHECK(
       bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
-  steer_by_dscp(descriptor_, SKF_NET_OFF + tap.encapsulation_size);
+  steer_by_dscp(descriptor_, address.sll_ifindex, SKF_NET_OFF + tap.encapsulation_size);
 }
 
-std::span<std::uint8_t> FrameSocket::start_frame(const EthernetHeader& header) {
+std::span<std::uint8_t> FrameSocket::start_frame(std::span<const std::uint8_t> outer_headers) {
   const std::span frame(queued_.frames[queued_count_]);
-  view_header<EthernetHeader>(frame.data()) = header;
+  std::ranges::copy(outer_headers, frame.begin());
   return frame.subspan(packet_offset_);
 }
 

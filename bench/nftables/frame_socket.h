@@ -28,7 +28,7 @@ class FrameSocket {
   FrameSocket(const Tap& tap, unsigned thread_index);
 
   /// Each returns the space for the next packet, which queue_packet then takes.
-  std::span<std::uint8_t> start_frame(const EthernetHeader& header);
+  std::span<std::uint8_t> start_frame(std::span<const std::uint8_t> outer_headers);
   /// Reverses the outer headers of the packet that is being handled.
   std::span<std::uint8_t> start_reply();
 
@@ -37,6 +37,11 @@ class FrameSocket {
 
   /// Returns false if no packet was queued.
   bool receive_packets(const std::function<void(std::span<const std::uint8_t>)>& handler);
+
+  /// Returns the bytes before the packet that is being handled.
+  std::span<const std::uint8_t> get_outer_headers() const {
+    return std::span(received_.frames[received_index_]).first(packet_offset_);
+  }
 
   int get_descriptor() const { return descriptor_.get(); }
 

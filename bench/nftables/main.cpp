@@ -1,5 +1,7 @@
-// nat_load: the closed-loop load generator and checker of compare.py. Prints its result as JSON.
+// nat_load: the closed-loop load generator and checker of compare.py. Each line of its input has the
+// options of one load, and is answered with one line of JSON.
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
 
@@ -17,61 +19,83 @@ namespace {
 constexpr Duration kLossTimeout = 700ms;
 
 struct LoadOptions {
-  Tap vm;
-  Tap server;
-  bool is_direct = false;
-  std::vector<unsigned> cpus;
-  bool is_tcp = false;
+  Traffic traffic;
+  unsigned thread_count = 1;
   std::uint32_t first_flow = 0;
   std::uint32_t flow_count = 1;
-  std::uint32_t destination_count = 1000;
   double seconds = 0;
-  std::uint64_t window = 256;
+  std::int64_t window = 256;
 };
 
-/// One thread's share of the load.
+/// What a thread keeps between loads.
+struct ThreadResources {
+  unsigned cpu = 0;
+  Random random;
+  /// The client's and the server's socket of each Path.
+  std::deque<FrameSocket> sockets = {};
+};
+
+struct LoadResult {
+  std::uint64_t started_count = 0;
+  std::uint64_t completed_count = 0;
+  std::uint64_t invalid_count = 0;
+  Duration duration{};
+  Duration cpu_time{};
+  /// Of each exchange, if the window is 1.
+  std::vector<std::int64_t> latencies_ns;
+};
+
+/// One thread's share of a load.
 class Worker {
  public:
-  Worker(const LoadOptions& options, unsigned index)
+  Worker(const LoadOptions& options, unsigned index, ThreadResources& resources,
+         Recording& recording)
       : options_(options),
-        index_(index),
-        random_(index),
+        resources_(resources),
         next_offset_(index),
-        vm_(options.vm, index),
-        server_(options.server, index),
-        conversation_(vm_, server_, options.destination_count,
-                      options.is_direct ? kVmAddress : kPublicAddress) {}
+        client_(resources.sockets.at(2 * static_cast<std::size_t>(options.traffic.path))),
+        server_(resources.sockets.at(2 * static_cast<std::size_t>(options.traffic.path) + 1)),
+        conversation_(client_, server_, options.traffic, recording) {}
 
-  void run(MonotonicTime start_time) {
+  void run_exchanges() {
     cpu_set_t cpus{};
-    CPU_SET(options_.cpus[index_], &cpus);
+    CPU_SET(resources_.cpu, &cpus);
     sched_setaffinity(0, sizeof cpus, &cpus);
-    for (last_progress_time_ = start_time; has_work(start_time) || get_pending_count() > 0;) {
-      while (get_pending_count() < static_cast<std::int64_t>(options_.window) &&
-             has_work(start_time)) {
-        conversation_.start_exchange(options_.is_tcp ? IpProtocol::Tcp : IpProtocol::Udp,
-                                     options_.first_flow + take_flow_offset());
-        ++started_count_;
+    const Duration initial_cpu_time = read_cpu_time();
+    start_time_ = last_progress_time_ = get_monotonic_time();
+    while (has_work() || get_pending_count() > 0) {
+      for (; get_pending_count() < options_.window && has_work(); ++started_count_) {
+        conversation_.start_exchange(options_.first_flow + take_flow_offset());
       }
       exchange_packets();
     }
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time_);
+    cpu_time_ = read_cpu_time() - initial_cpu_time;
   }
 
-  const Conversation& get_conversation() const { return conversation_; }
-  std::uint64_t get_started_count() const { return started_count_; }
-  Duration get_cpu_time() const { return cpu_time_.tv_sec * 1s + cpu_time_.tv_nsec * 1ns; }
-  MonotonicTime get_last_answer_time() const { return last_answer_time_; }
+  void add_result(LoadResult& total) const {
+    total.started_count += started_count_;
+    total.completed_count += conversation_.completed_count;
+    total.invalid_count += conversation_.invalid_count;
+    total.duration = std::max(total.duration, last_progress_time_ - start_time_);
+    total.cpu_time += cpu_time_;
+    std::ranges::copy(latencies_ns_, std::back_inserter(total.latencies_ns));
+  }
 
  private:
-  bool has_work(MonotonicTime start_time) const {
-    return options_.seconds > 0 ? to_seconds(last_progress_time_ - start_time) < options_.seconds
+  static Duration read_cpu_time() {
+    timespec time{};
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+    return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  }
+
+  bool has_work() const {
+    return options_.seconds > 0 ? to_seconds(last_progress_time_ - start_time_) < options_.seconds
                                 : next_offset_ < options_.flow_count;
   }
 
   std::uint32_t take_flow_offset() {
-    return options_.seconds > 0 ? random_.draw_below(options_.flow_count)
-                                : std::exchange(next_offset_, next_offset_ + options_.cpus.size());
+    return options_.seconds > 0 ? resources_.random.draw_below(options_.flow_count)
+                                : std::exchange(next_offset_, next_offset_ + options_.thread_count);
   }
 
   std::int64_t get_pending_count() const {
@@ -81,95 +105,123 @@ class Worker {
 
   void exchange_packets() {
     const std::int64_t pending_count = get_pending_count();
-    vm_.flush_packets();
+    client_.flush_packets();
     bool has_received = server_.receive_packets(
         [this](auto packet) { conversation_.handle_server_packet(packet); });
     server_.flush_packets();
-    has_received |=
-        vm_.receive_packets([this](auto packet) { conversation_.handle_vm_packet(packet); });
+    has_received |= client_.receive_packets(
+        [this](auto packet) { conversation_.handle_client_packet(packet); });
     if (!has_received) {
       std::array<pollfd, 2> sockets{
-          {{vm_.get_descriptor(), POLLIN}, {server_.get_descriptor(), POLLIN}}};
+          {{client_.get_descriptor(), POLLIN}, {server_.get_descriptor(), POLLIN}}};
       poll(sockets.data(), sockets.size(), 100);
     }
     const MonotonicTime current_time = get_monotonic_time();
-    if (get_pending_count() != pending_count) {
-      last_progress_time_ = last_answer_time_ = current_time;
-    } else if (current_time - last_progress_time_ > kLossTimeout) {
+    if (get_pending_count() == pending_count) {
+      if (current_time - last_progress_time_ < kLossTimeout) {
+        return;
+      }
       abandoned_count_ += pending_count;
-      last_progress_time_ = current_time;
     }
+    if (options_.window == 1) {
+      latencies_ns_.push_back((current_time - last_progress_time_).count());
+    }
+    last_progress_time_ = current_time;
   }
 
   const LoadOptions& options_;
-  unsigned index_;
-  Random random_;
+  ThreadResources& resources_;
   std::uint64_t next_offset_;
-  FrameSocket vm_;
-  FrameSocket server_;
-  Conversation conversation_;
+  FrameSocket& client_;
+  FrameSocket& server_;
+  alignas(64) Conversation conversation_;
   std::uint64_t started_count_ = 0;
   std::uint64_t abandoned_count_ = 0;
+  MonotonicTime start_time_;
   MonotonicTime last_progress_time_;
-  MonotonicTime last_answer_time_;
-  timespec cpu_time_{};
+  Duration cpu_time_{};
+  std::vector<std::int64_t> latencies_ns_;
 };
 
-void run_load(const LoadOptions& options) {
-  std::deque<Worker> workers;
-  for (unsigned index = 0; index < options.cpus.size(); ++index) {
-    workers.emplace_back(options, index);
+LoadResult run_load(const LoadOptions& options, std::deque<ThreadResources>& resources,
+                    Recording& recording) {
+  if (options.traffic.is_recorded) {
+    recording.resize(options.first_flow + options.flow_count);
   }
-  const MonotonicTime start_time = get_monotonic_time();
+  std::deque<Worker> workers;
   std::deque<std::jthread> threads;
-  for (Worker& worker : workers) {
-    threads.emplace_back(&Worker::run, &worker, start_time);
+  for (unsigned index = 0; index < options.thread_count; ++index) {
+    threads.emplace_back(&Worker::run_exchanges,
+                         &workers.emplace_back(options, index, resources.at(index), recording));
   }
   threads.clear();
-  std::uint64_t started_count = 0;
-  std::uint64_t completed_count = 0;
-  std::uint64_t refused_count = 0;
-  std::uint64_t invalid_count = 0;
-  MonotonicTime end_time = start_time;
-  Duration cpu_time{};
+  LoadResult result;
   for (const Worker& worker : workers) {
-    started_count += worker.get_started_count();
-    completed_count += worker.get_conversation().completed_count;
-    refused_count += worker.get_conversation().refused_count;
-    invalid_count += worker.get_conversation().invalid_count;
-    cpu_time += worker.get_cpu_time();
-    end_time = std::max(end_time, worker.get_last_answer_time());
+    worker.add_result(result);
   }
-  fmt::print(R"({{"started": {}, "completed": {}, "refused": {}, "invalid": {}, )"
-             R"("seconds": {}, "cpu_seconds": {}}})"
-             "\n",
-             started_count, completed_count, refused_count, invalid_count,
-             to_seconds(end_time - start_time), to_seconds(cpu_time));
+  return result;
+}
+
+LoadOptions parse_load_options(const std::string& line) {
+  const std::map<std::string, Path> paths{
+      {"direct", Path::Direct}, {"hypervisor", Path::Hypervisor}, {"border", Path::Border}};
+  LoadOptions options;
+  CLI::App app;
+  app.add_option("--path", options.traffic.path)->transform(CLI::CheckedTransformer(paths));
+  app.add_flag("--tcp", options.traffic.is_tcp);
+  app.add_flag("--stay-open", options.traffic.stays_open);
+  app.add_flag("--record", options.traffic.is_recorded);
+  app.add_option("--destination-count", options.traffic.destination_count)
+      ->check(CLI::PositiveNumber);
+  app.add_option("--thread-count", options.thread_count);
+  app.add_option("--first-flow", options.first_flow);
+  app.add_option("--flow-count", options.flow_count)->check(CLI::PositiveNumber);
+  app.add_option("--seconds", options.seconds,
+                 "Use random flows for this long, instead of each flow once");
+  app.add_option("--window", options.window, "Exchanges in flight per thread");
+  app.parse(line);
+  return options;
+}
+
+void serve_loads(const std::vector<Tap>& taps, const std::vector<unsigned>& cpus) {
+  std::deque<ThreadResources> resources;
+  for (unsigned index = 0; index < cpus.size(); ++index) {
+    resources.push_back({cpus[index], Random(index)});
+    for (const Tap& tap : taps) {
+      resources.back().sockets.emplace_back(tap, index);
+    }
+  }
+  Recording recording;
+  for (std::string line; std::getline(std::cin, line); std::fflush(stdout)) {
+    const LoadResult result = run_load(parse_load_options(line), resources, recording);
+    fmt::print(R"({{"started": {}, "completed": {}, "invalid": {}, "seconds": {}, )"
+               R"("cpu_seconds": {}, "latencies_ns": [{}]}})"
+               "\n",
+               result.started_count, result.completed_count, result.invalid_count,
+               to_seconds(result.duration), to_seconds(result.cpu_time),
+               fmt::join(result.latencies_ns, ","));
+  }
 }
 
 }  // namespace
 }  // namespace blocknat::bench
 
 int main(int argc, char** argv) try {
-  blocknat::bench::LoadOptions options;
-  CLI::App app("Sends checked exchanges through a NAT between two network namespaces.");
-  app.add_option("--vm-namespace", options.vm.namespace_path)->required();
-  app.add_option("--vm-device", options.vm.device)->required();
-  app.add_option("--server-namespace", options.server.namespace_path)->required();
-  app.add_option("--server-device", options.server.device)->required();
-  app.add_option("--encapsulation-size", options.server.encapsulation_size)
-      ->check(CLI::IsMember({0, 50, 52}));
-  app.add_flag("--direct", options.is_direct, "Expect no translation");
-  app.add_option("--cpus", options.cpus, "One thread runs on each")->required()->expected(1, 64);
-  app.add_flag("--tcp", options.is_tcp, "Whole TCP connections instead of UDP exchanges");
-  app.add_option("--first-flow", options.first_flow);
-  app.add_option("--flow-count", options.flow_count)->check(CLI::PositiveNumber);
-  app.add_option("--destination-count", options.destination_count)->check(CLI::Range(1, 65000));
-  app.add_option("--seconds", options.seconds,
-                 "Use random flows for this long, instead of each flow once");
-  app.add_option("--window", options.window, "Exchanges in flight per thread");
+  std::vector<std::tuple<std::string, std::string, unsigned>> tap_fields;
+  std::vector<unsigned> cpus;
+  CLI::App app("Sends checked exchanges through a NAT between network namespaces.");
+  app.add_option("--tap", tap_fields,
+                 "Namespace path, device and encapsulation size, for the client and the server of "
+                 "the direct, hypervisor and border paths")
+      ->required();
+  app.add_option("--cpus", cpus, "One thread runs on each")->required()->expected(1, 64);
   CLI11_PARSE(app, argc, argv);
-  blocknat::bench::run_load(options);
+  std::vector<blocknat::bench::Tap> taps;
+  taps.reserve(tap_fields.size());
+  for (const auto& [namespace_path, device, encapsulation_size] : tap_fields) {
+    taps.push_back({namespace_path, device, encapsulation_size});
+  }
+  blocknat::bench::serve_loads(taps, cpus);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "error: %s\n", error.what());
   return 1;

@@ -15,7 +15,7 @@ SYSTEMS = {"blocknat": 52, "blocknat-user": 52, "snat": 0, "snat-vxlan": 50}
 PORTS_PER_ADDRESS = 64512
 
 REGION = """
-gateways: [{name: shop, tenant: acme, addresses: [203.0.113.1]}]
+gateways: [{name: shop, tenant: acme, addresses: [203.0.113.1], %s}]
 vms: [{name: vm, gateway: shop, host: host-0, address: 10.0.0.5, interface: vnet0}]
 """
 # nat_load has the same two addresses.
@@ -47,11 +47,20 @@ class Tap:
     is_tunneled: bool = False
 
 
-VM = Tap("vm", "eth0")
-AFTER_HYPERVISOR = Tap("underlay", "port2", is_tunneled=True)
-AFTER_BORDER = Tap("router", "border0")
-DIRECT_VM = Tap("vm", "direct")
-DIRECT_SERVER = Tap("router", "direct")
+# The client's and the server's tap of each path, in nat_load's order.
+PATHS = {
+    "direct": (Tap("vm", "direct"), Tap("router", "direct")),
+    "hypervisor": (Tap("vm", "eth0"), Tap("underlay", "port2", is_tunneled=True)),
+    "border": (Tap("underlay", "port1", is_tunneled=True), Tap("router", "border0")),
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    # The size of each system's kernel flow table. This is the default of both.
+    flow_capacity: int = 1 << 18
+    # YAML fields of blocknat's gateway.
+    gateway_fields: str = ""
 
 
 class Testbed:
@@ -59,7 +68,8 @@ class Testbed:
         self.system = system
         self.environment = {**os.environ, "BLOCKNAT_DEV_DIR": directory}
         self.namespace_paths: dict[str, str] = {}
-        self.daemon_ids: list[int] = []
+        # The process ID of the daemon on each path.
+        self.daemon_ids: dict[str, int] = {}
 
     def run_dev(self, *arguments: object, input_text: str = "") -> str:
         return subprocess.run([BINARY_DIRECTORY / "blocknat", "dev", *map(str, arguments)], env=self.environment,
@@ -68,19 +78,23 @@ class Testbed:
     def run_shell(self, namespace: str, script: str) -> str:
         return self.run_dev("exec", namespace, "--", "sh", "-e", input_text=script)
 
-    def start(self) -> None:
+    def start(self, settings: Settings) -> None:
         mode = "on" if self.system == "blocknat" else "off"
         self.run_dev("up", "--hosts=1", "--borders=1", "--controllers=1", "--file=-",
                      f"--agent-argument=--fast-path={mode}", f"--border-argument=--fast-path={mode}",
-                     "--agent-argument=--fast-path-flows=1048576", input_text=REGION)
-        for namespace in ("vm", "underlay", "router"):
+                     f"--agent-argument=--fast-path-flows={settings.flow_capacity}",
+                     input_text=REGION % settings.gateway_fields)
+        for namespace in ("vm", "host-0", "underlay", "router"):
             process_id = self.run_shell(namespace, "sleep infinity >/dev/null 2>&1 & echo $!").strip()
             self.namespace_paths[namespace] = f"/proc/{process_id}/ns/net"
         self.run_shell("vm", f"ip link add direct up type veth peer direct netns {self.namespace_paths['router']}")
         self.run_shell("router", "ip link set direct up")
+        for client, server in PATHS.values():
+            self.end_path_at(client, address_offset=12)
+            self.end_path_at(server, address_offset=16)
         nodes = {node["name"]: node for node in json.loads(self.run_dev("nodes", "-o", "json"))}
         if self.system.startswith("blocknat"):
-            self.daemon_ids = [nodes["host-0"]["pid"], nodes["border-0"]["pid"]]
+            self.daemon_ids = {"hypervisor": nodes["host-0"]["pid"], "border": nodes["border-0"]["pid"]}
         else:
             self.run_dev("kill", "host-0", "border-0", "controller-0")
             self.configure_nftables(nodes["host-0"]["address"], nodes["border-0"]["address"])
@@ -114,50 +128,40 @@ class Testbed:
             ip route add 203.0.113.1 via {host_address}""")
         self.run_shell("router", "ip route add 203.0.113.1 via 192.0.2.2")
 
-    def reserve_all_ports(self) -> None:
-        """Gives the VM the whole address, as the peer does. By default blocknat keeps a seventh for other VMs."""
-        if self.daemon_ids:
-            subprocess.run([BINARY_DIRECTORY / "blocknat", "apply", "--wait", "--file=-"], env=self.environment,
-                           input=REGION.replace("acme,", f"acme, min_ports_per_vm: {PORTS_PER_ADDRESS},"),
-                           stdout=subprocess.DEVNULL, text=True, check=True)
-
     def get_encapsulation_size(self, tap: Tap) -> int:
         return SYSTEMS[self.system] if tap.is_tunneled else 0
 
-    @contextlib.contextmanager
-    def end_path_at(self, tap: Tap) -> Iterator[None]:
+    def end_path_at(self, tap: Tap, address_offset: int) -> None:
         """Drops the generator's packets (198.18.0.0/16) right after its socket on `tap` has seen them."""
-        offset = 8 * (self.get_encapsulation_size(tap) + (12 if tap.namespace == "vm" else 16))
-        self.run_shell(tap.namespace, f"""nft 'table netdev tap {{
+        offset = 8 * (self.get_encapsulation_size(tap) + address_offset)
+        self.run_shell(tap.namespace, f"""nft 'table netdev tap_{tap.device} {{
             chain ingress {{
                 type filter hook ingress device {tap.device} priority 0
                 @nh,{offset},16 0xc612 drop
             }}
         }}'""")
-        yield
-        self.run_shell(tap.namespace, "nft delete table netdev tap")
 
-    def list_daemon_threads(self) -> list[pathlib.Path]:
-        return [path for process_id in self.daemon_ids for path in pathlib.Path(f"/proc/{process_id}/task").iterdir()]
+    def list_daemon_threads(self, path: str) -> list[pathlib.Path]:
+        return list(pathlib.Path(f"/proc/{self.daemon_ids[path]}/task").iterdir()) if path in self.daemon_ids else []
 
 
 @contextlib.contextmanager
-def open_testbed(system: str) -> Iterator[Testbed]:
+def open_testbed(system: str, settings: Settings) -> Iterator[Testbed]:
     with tempfile.TemporaryDirectory() as directory:
         testbed = Testbed(directory, system)
         try:
-            testbed.start()
+            testbed.start(settings)
             yield testbed
         finally:
             testbed.run_dev("down")
 
 
 @contextlib.contextmanager
-def enlarge_conntrack_table() -> Iterator[None]:
+def resize_conntrack_table(bucket_count: int) -> Iterator[None]:
     """Gives the peer room for the benchmark's flows. These two parameters are machine-wide."""
-    paths = [pathlib.Path("/proc/sys/net/netfilter", name) for name in ("nf_conntrack_max", "nf_conntrack_buckets")]
     with contextlib.ExitStack() as stack:
-        for path in paths:
+        for name, value in (("nf_conntrack_max", 1 << 22), ("nf_conntrack_buckets", bucket_count)):
+            path = pathlib.Path("/proc/sys/net/netfilter", name)
             stack.callback(path.write_text, path.read_text())
-            path.write_text(str(max(int(path.read_text()), 1 << 22)))
+            path.write_text(str(value))
         yield

@@ -1,0 +1,81 @@
+"""Runs nat_load on a testbed."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import pathlib
+import subprocess
+import sys
+from collections.abc import Iterable, Iterator
+
+from bench.nftables.testbed import BINARY_DIRECTORY, PATHS, Settings, Testbed, open_testbed
+
+# A load with n threads uses the first n.
+CPUS = sorted(os.sched_getaffinity(0), reverse=True)[:8]
+
+
+@dataclasses.dataclass
+class LoadResult:
+    started: int
+    completed: int
+    invalid: int
+    seconds: float
+    cpu_seconds: float
+    latencies_ns: list[int]
+
+
+def read_cpu_seconds(threads: Iterable[pathlib.Path]) -> float:
+    return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1e9
+
+
+def find_softirq_thread(cpu: int) -> pathlib.Path:
+    return pathlib.Path("/proc", subprocess.check_output(["pgrep", "-x", f"ksoftirqd/{cpu}"], text=True).strip())
+
+
+class Generator:
+    def __init__(self, testbed: Testbed, process: subprocess.Popen[str]) -> None:
+        self.testbed = testbed
+        self.system = testbed.system
+        self.process = process
+        self.softirq_threads = [find_softirq_thread(cpu) for cpu in CPUS]
+        # A daemon that preempted the generator at each packet would never see a saturated core's batches.
+        self.schedule_daemons(CPUS[:1], os.SCHED_BATCH)
+
+    def schedule_daemons(self, cpus: list[int], policy: int) -> None:
+        for path in PATHS:
+            for thread in self.testbed.list_daemon_threads(path):
+                os.sched_setaffinity(int(thread.name), cpus)
+                os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
+
+    def run_load(self, path: str, **options: float) -> LoadResult:
+        """The result's CPU time includes the kernel's forwarding and deferred softirqs, but not the daemons."""
+        assert self.process.stdout
+        initial_seconds = read_cpu_seconds(self.softirq_threads)
+        print(f"--path={path}", *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
+              file=self.process.stdin, flush=True)
+        result = LoadResult(**json.loads(self.process.stdout.readline()))
+        result.cpu_seconds += read_cpu_seconds(self.softirq_threads) - initial_seconds
+        if result.invalid or not result.completed:
+            sys.exit(f"{self.system}: the check of the replies failed: {result}")
+        return result
+
+    def open_flows(self, **options: float) -> None:
+        result = self.run_load("hypervisor", thread_count=min(4, len(CPUS)), **options)
+        if result.completed < 0.999 * result.started:
+            sys.exit(f"{self.system}: the initial flows could not be opened: {result}")
+
+    def read_daemon_seconds(self, path: str) -> float:
+        return read_cpu_seconds(self.testbed.list_daemon_threads(path))
+
+
+@contextlib.contextmanager
+def open_generator(system: str, settings: Settings) -> Iterator[Generator]:
+    with open_testbed(system, settings) as testbed:
+        command = [str(BINARY_DIRECTORY / "nat_load"), "--cpus", *map(str, CPUS)]
+        for taps in PATHS.values():
+            for tap in taps:
+                command += ["--tap", testbed.namespace_paths[tap.namespace], tap.device,
+                            str(testbed.get_encapsulation_size(tap))]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            yield Generator(testbed, process)
