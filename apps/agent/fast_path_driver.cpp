@@ -33,7 +33,7 @@ void FastPathDriver::follow_core() {
         host_id_, borders.list_addresses(),
         std::span(selection.endpoints).first(selection.is_empty ? 0 : kSelectedBorderCount));
   }
-  if (fast_path_.get_flow_count() != 0 && !std::exchange(is_polling_, true)) {
+  if (fast_path_.get_flows().get_entry_count() != 0 && !std::exchange(is_polling_, true)) {
     poll_timer_.set_timeout(kPollInterval);
   }
 }
@@ -41,11 +41,8 @@ void FastPathDriver::follow_core() {
 void FastPathDriver::receive_upcalls() {
   const fastpath::UpcallBatch& batch = fast_path_.receive_upcalls();
   const MonotonicTime current_time = get_monotonic_time();
-  closed_flows_.clear();
-  std::ranges::transform(batch.closures, std::back_inserter(closed_flows_),
-                         fastpath::get_endpoints);
   // After a stall, this calls discard_queued.
-  core_.reclaim_tcp_flows(0, closed_flows_, current_time);
+  core_.synchronize_offload(0, batch.closures, current_time);
   if (!is_discarding_) {
     forward_packets(batch.frames, current_time);
   }

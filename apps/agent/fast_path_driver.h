@@ -30,7 +30,6 @@ class FastPathDriver {
   fastpath::AgentFastPath& fast_path_;
   std::function<void()> on_core_input_;
   ReadWatcher upcall_watcher_;
-  std::vector<std::pair<Endpoint, Endpoint>> closed_flows_;
   std::vector<std::span<std::uint8_t>> packets_;
   bool is_discarding_ = false;
   Timer poll_timer_;

@@ -242,7 +242,10 @@ void collect_fast_path_metrics(const fastpath::AgentFastPath* fast_path, Metrics
   fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics);
   if (fast_path != nullptr) {
     metrics.add_gauge("blocknat_fast_path_flows", "Flows that the kernel forwards.",
-                      fast_path->get_flow_count());
+                      fast_path->get_flows().get_flow_count());
+    metrics.add_counter("blocknat_fast_path_opened_flows_total",
+                        "Flows that the kernel has opened.",
+                        fast_path->get_flows().get_opened_flow_count());
   }
 }
 

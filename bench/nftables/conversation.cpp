@@ -17,7 +17,9 @@ constexpr Ipv4Address kVmAddress(10, 0, 0, 5);
 constexpr Ipv4Address kPublicAddress(203, 0, 113, 1);
 constexpr std::uint32_t kServerAddressCount = 65000;
 constexpr auto kVmEthernetHeader = std::bit_cast<std::array<std::uint8_t, sizeof(EthernetHeader)>>(
-    EthernetHeader{get_gateway_mac_address(kVmAddress), {2, 0, 0, 0, 0, 1}, {convert_byte_order(kEtherTypeIpv4)}});
+    EthernetHeader{get_gateway_mac_address(kVmAddress),
+                   {2, 0, 0, 0, 0, 1},
+                   {convert_byte_order(kEtherTypeIpv4)}});
 
 using Payload = std::array<std::uint8_t, 36>;
 
@@ -83,7 +85,8 @@ void Conversation::handle_server_packet(std::span<const std::uint8_t> packet) {
   const auto flow_number = parse_packet(packet, parsed) == ParseStatus::Ok
                                ? read_flow_number(packet, parsed)
                                : std::nullopt;
-  if (!flow_number || parsed.source.address != (traffic_.path == Path::Direct ? kVmAddress : kPublicAddress) ||
+  if (!flow_number ||
+      parsed.source.address != (traffic_.path == Path::Direct ? kVmAddress : kPublicAddress) ||
       parsed.destination != get_server_endpoint(*flow_number)) {
     ++invalid_count;
   } else if (parsed.protocol == IpProtocol::Tcp) {

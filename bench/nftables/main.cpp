@@ -1,5 +1,5 @@
-// nat_load: the closed-loop load generator and checker of compare.py. Each line of its input has the
-// options of one load, and is answered with one line of JSON.
+// nat_load: the closed-loop load generator and checker of compare.py. Each line of its input has
+// the options of one load, and is answered with one line of JSON.
 
 #include <fmt/format.h>
 #include <poll.h>

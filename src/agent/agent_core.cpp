@@ -70,13 +70,14 @@ void AgentCore::set_offload(HostIndex host_index, nat::FlowOffload* offload,
   finish_event(current_time);
 }
 
-void AgentCore::reclaim_tcp_flows(HostIndex host_index,
-                                  std::span<const std::pair<Endpoint, Endpoint>> flows,
-                                  MonotonicTime current_time) {
+void AgentCore::synchronize_offload(HostIndex host_index,
+                                    std::span<const nat::OffloadHandle> closed_flows,
+                                    MonotonicTime current_time) {
   begin_event(current_time);
   nat::Translator& translator = hosts_[host_index]->get_translator();
-  for (const auto& [public_endpoint, remote] : flows) {
-    translator.reclaim_flow(IpProtocol::Tcp, public_endpoint, remote, current_time);
+  translator.synchronize_offload(closed_flows, current_time);
+  if (translator.has_control_update()) {
+    run_host(host_index, current_time);
   }
   schedule_host(host_index, translator.get_next_deadline());
   finish_event(current_time);

@@ -59,9 +59,9 @@ class AgentCore {
   /// See nat::Translator::set_offload.
   void set_offload(HostIndex host_index, nat::FlowOffload* offload, MonotonicTime current_time);
 
-  /// See nat::Translator::reclaim_flow. Each element is a TCP flow's public and remote endpoint.
-  void reclaim_tcp_flows(HostIndex host_index, std::span<const std::pair<Endpoint, Endpoint>> flows,
-                         MonotonicTime current_time);
+  /// See nat::Translator::synchronize_offload.
+  void synchronize_offload(HostIndex host_index, std::span<const nat::OffloadHandle> closed_flows,
+                           MonotonicTime current_time);
 
   /// Reports that a nat::FlowOffload has forwarded packets, so that their borders are probed.
   void handle_offloaded_traffic(HostIndex host_index, MonotonicTime current_time);

@@ -5,6 +5,7 @@
 #include "io/clock.h"
 #include "packet/build.h"
 #include "packet/checksum.h"
+#include "packet/rewrite.h"
 #include "tests/fastpath/agent_under_test.h"
 
 namespace blocknat::fastpath {
@@ -24,23 +25,115 @@ struct Connection {
   unsigned packet_count = 0;
 };
 
-/// The two paths may choose different IDs for a packet without DF, but only within its block.
-std::vector<SentPacket> mask_identifications(std::vector<SentPacket> packets) {
-  for (SentPacket& packet : packets) {
-    auto& ip = view_header<Ipv4Header>(packet.bytes.data());
-    EXPECT_EQ(compute_checksum(std::span(packet.bytes).first(ip.get_header_length())), 0);
-    if (packet.lease_id.is_valid() && !ip.has_dont_fragment()) {
-      ip.identification.set(ip.identification.get() & ~(kGateway.block_size - 1));
-      ip.checksum = 0;
+/// The two agents choose ports in a different order. This is the bijection between their tuples.
+class TupleMapping {
+ public:
+  void record_packets(const SentPacket& reference, const SentPacket& accelerated) {
+    ParsedPacket expected;
+    ParsedPacket actual;
+    if (reference.lease_id.is_valid() && has_ports(reference.bytes, expected) &&
+        has_ports(accelerated.bytes, actual)) {
+      EXPECT_EQ(accelerated_endpoints_
+                    .try_emplace({expected.protocol, expected.destination, expected.source},
+                                 actual.source)
+                    .first->second,
+                actual.source);
+      EXPECT_EQ(
+          reference_endpoints_
+              .try_emplace({actual.protocol, actual.destination, actual.source}, expected.source)
+              .first->second,
+          expected.source);
     }
+  }
+
+  /// Returns the accelerated agent's version of an inbound packet. A tuple without a flow has no
+  /// counterpart, so both versions then go to a port without a lease.
+  SentPacket convert_packet(SentPacket& reference) const {
+    ParsedPacket parsed;
+    if (!has_ports(reference.bytes, parsed)) {
+      return reference;
+    }
+    const auto entry =
+        accelerated_endpoints_.find({parsed.protocol, parsed.source, parsed.destination});
+    if (entry == accelerated_endpoints_.end()) {
+      rewrite_endpoint<EndpointRole::Destination>(
+          reference.bytes.data(), parsed, {parsed.destination.address, kUnleasedPort}, 0, false);
+      return reference;
+    }
+    SentPacket converted = reference;
+    rewrite_endpoint<EndpointRole::Destination>(converted.bytes.data(), parsed, entry->second, 0,
+                                                false);
+    converted.lease_id =
+        LeaseId(reference.lease_id.get_value() + entry->second.port / kLeaseSpacing -
+                parsed.destination.port / kLeaseSpacing);
+    return converted;
+  }
+
+ private:
+  static constexpr std::uint16_t kUnleasedPort = 65535;
+
+  /// A first fragment is parsed as a whole packet.
+  static bool has_ports(const Bytes& packet, ParsedPacket& parsed) {
+    if (parse_packet(packet, parsed) != ParseStatus::Ok || parsed.protocol == IpProtocol::Icmp ||
+        (view_header<Ipv4Header>(packet.data()).fragmentation.get() & 0x1fff) != 0) {
+      return false;
+    }
+    const auto& ports = view_header<UdpHeader>(&packet[parsed.ip_header_length]);
+    parsed.source.port = ports.source_port.get();
+    parsed.destination.port = ports.destination_port.get();
+    return true;
+  }
+
+  /// By protocol, remote endpoint and the other agent's public endpoint.
+  using EndpointMap = std::map<std::tuple<IpProtocol, Endpoint, Endpoint>, Endpoint>;
+  EndpointMap accelerated_endpoints_;
+  EndpointMap reference_endpoints_;
+};
+
+/// Checks, and then clears, what depends on the choice of the public port.
+std::vector<SentPacket> mask_public_ports(std::vector<SentPacket> packets) {
+  for (SentPacket& packet : packets) {
+    ParsedPacket parsed;
+    EXPECT_EQ(parse_packet(packet.bytes, parsed), ParseStatus::Ok);
+    EXPECT_EQ(compute_checksum(std::span(packet.bytes).first(parsed.ip_header_length)), 0);
+    EXPECT_TRUE(parsed.is_fragment || has_valid_checksums(packet.bytes));
+    if (!packet.lease_id.is_valid()) {
+      continue;
+    }
+    auto& ip = view_header<Ipv4Header>(packet.bytes.data());
+    const auto is_in_block = [&](std::uint16_t port) {
+      return port - kLeaseSpacing * packet.lease_id.get_value() < kGateway.block_size;
+    };
+    if (parsed.is_fragment || (!ip.has_dont_fragment() && parsed.protocol != IpProtocol::Icmp &&
+                               parsed.total_length > kMaxUnfragmentedLength)) {
+      EXPECT_TRUE(is_in_block(ip.identification.get()));
+      ip.identification.set(0);
+    }
+    ip.checksum = 0;
+    std::uint8_t* transport = &packet.bytes[parsed.ip_header_length];
+    if (parsed.protocol == IpProtocol::Icmp) {
+      packet.bytes.resize(parsed.ip_header_length + 2);
+    } else {
+      EXPECT_TRUE(parsed.is_fragment || is_in_block(parsed.source.port));
+      const std::size_t checksum_offset = parsed.protocol == IpProtocol::Tcp
+                                              ? offsetof(TcpHeader, checksum)
+                                              : offsetof(UdpHeader, checksum);
+      for (const std::size_t offset :
+           {std::size_t{0}, std::size_t{1}, checksum_offset, checksum_offset + 1}) {
+        if (parsed.ip_header_length + offset < packet.bytes.size()) {
+          transport[offset] = 0;
+        }
+      }
+    }
+    packet.lease_id = LeaseId(1);
   }
   return packets;
 }
 
-std::multiset<std::pair<Endpoint, nat::FlowState>> list_flows(const nat::Translator& translator) {
-  std::multiset<std::pair<Endpoint, nat::FlowState>> flows;
+auto list_flows(const nat::Translator& translator) {
+  std::multiset<std::tuple<VmId, Endpoint, Endpoint, nat::FlowState>> flows;
   translator.visit_flows([&](const nat::FlowInfo& flow) {
-    flows.emplace(flow.public_endpoint, flow.state);
+    flows.emplace(flow.vm_id, flow.private_endpoint, flow.remote, flow.state);
     return true;
   });
   return flows;
@@ -58,20 +151,26 @@ class DifferentialRun {
     }
     const bool is_outbound =
         connection.packet_count < 3 ? connection.packet_count != 1 : random_.draw_bool(0.5);
-    const Bytes packet = make_packet(connection, is_outbound);
     const bool has_wrong_sender = random_.draw_bool(0.02);
-    for (AgentUnderTest* agent : {&reference, &accelerated}) {
-      if (is_outbound) {
-        agent->send_from_vm(connection.vm_index ^ has_wrong_sender, packet);
-      } else {
-        agent->send_from_border(LeaseId(connection.lease_id.get_value() + has_wrong_sender),
-                                packet);
-      }
+    const Bytes packet = make_packet(connection, is_outbound);
+    if (is_outbound) {
+      reference.send_from_vm(connection.vm_index ^ has_wrong_sender, packet);
+      accelerated.send_from_vm(connection.vm_index ^ has_wrong_sender, packet);
+    } else {
+      SentPacket original{.lease_id = LeaseId(connection.lease_id.get_value() + has_wrong_sender),
+                          .bytes = packet};
+      const SentPacket converted = mapping_.convert_packet(original);
+      reference.send_from_border(original.lease_id, original.bytes);
+      accelerated.send_from_border(converted.lease_id, converted.bytes);
     }
-    const std::vector<SentPacket> expected = mask_identifications(reference.take_sent_packets());
-    ASSERT_TRUE(mask_identifications(accelerated.take_sent_packets()) == expected)
+    const std::vector<SentPacket> expected = reference.take_sent_packets();
+    const std::vector<SentPacket> actual = accelerated.take_sent_packets();
+    ASSERT_TRUE(mask_public_ports(actual) == mask_public_ports(expected))
         << "is_outbound=" << is_outbound
         << " packet=" << fmt::format("{:02x}", fmt::join(packet, " "));
+    if (!expected.empty()) {
+      mapping_.record_packets(expected[0], actual[0]);
+    }
     if (ParsedPacket parsed; connection.packet_count++ == 0 && !expected.empty() &&
                              parse_packet(expected[0].bytes, parsed) == ParseStatus::Ok) {
       connection.public_endpoint = parsed.source;
@@ -85,10 +184,11 @@ class DifferentialRun {
  private:
   /// Few enough endpoints that sockets are reused, and enough to fill the kernel's table.
   Connection draw_connection() {
+    const std::uint8_t server_number = 1 + random_.draw_below(random_.draw_bool(0.9) ? 3 : 200);
     return {.vm_index = random_.draw_bool(0.5),
             .is_tcp = random_.draw_bool(0.7),
             .client = {kVmAddress, static_cast<std::uint16_t>(40000 + random_.draw_below(32))},
-            .server = {Ipv4Address(198, 51, 100, 1 + random_.draw_below(3)), 443},
+            .server = {Ipv4Address(198, 51, 100, server_number), 443},
             .client_sequence = static_cast<std::uint32_t>(random_()),
             .server_sequence = static_cast<std::uint32_t>(random_())};
   }
@@ -147,6 +247,7 @@ class DifferentialRun {
   }
 
   Random random_;
+  TupleMapping mapping_;
   std::array<Connection, 16> connections_;
 };
 
@@ -158,18 +259,20 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
     ASSERT_NO_FATAL_FAILURE(run.send_next_packet()) << "step=" << step;
   }
   EXPECT_EQ(list_flows(run.accelerated.translator), list_flows(run.reference.translator));
-  EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
-            run.reference.translator.get_counters().held_tuple_count);
   const Counters counters = run.accelerated.fast_path->get_object().read_counters();
   EXPECT_GT(counters.outbound.packets, 2000U);
   EXPECT_GT(counters.inbound.packets, 2000U);
+  EXPECT_GT(run.accelerated.fast_path->get_flows().get_opened_flow_count(), 50U);
 
   // The resets have the sequence numbers that the kernel tracked.
   for (AgentUnderTest* agent : {&run.reference, &run.accelerated}) {
     agent->translator.remove_gateway(kGateway.id, agent->current_time);
   }
-  EXPECT_TRUE(run.accelerated.take_sent_packets() == run.reference.take_sent_packets());
-  EXPECT_EQ(run.accelerated.fast_path->get_flow_count(), 0U);
+  EXPECT_TRUE(mask_public_ports(run.accelerated.take_sent_packets()) ==
+              mask_public_ports(run.reference.take_sent_packets()));
+  EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
+            run.reference.translator.get_counters().held_tuple_count);
+  EXPECT_EQ(run.accelerated.fast_path->get_flows().get_entry_count(), 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AgentDifferentialTest, testing::Range(1, 9));

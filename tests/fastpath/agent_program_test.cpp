@@ -1,19 +1,12 @@
 // What the agent's programs must refuse by themselves, as when the daemon is paused.
 
 #include "io/clock.h"
-#include "packet/build.h"
 #include "tests/fastpath/agent_under_test.h"
 
 namespace blocknat::fastpath {
 namespace {
 
 constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 53};
-
-Bytes make_datagram(Endpoint source, Endpoint destination) {
-  Bytes packet(sizeof(Ipv4Header) + sizeof(UdpHeader));
-  build_udp_packet(packet, source, destination, {});
-  return packet;
-}
 
 class AgentProgramTest : public ProgramTest {
  protected:

@@ -17,7 +17,7 @@ AgentUnderTest::AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gat
   }
   for (std::uint16_t index = 1; index <= 8; ++index) {
     translator.add_lease({LeaseId(index), gateway.id, Ipv4Address(203, 0, 113, 1),
-                          static_cast<std::uint16_t>(1024 * index)},
+                          static_cast<std::uint16_t>(kLeaseSpacing * index)},
                          current_time);
   }
   if (has_fast_path) {
@@ -57,6 +57,10 @@ void AgentUnderTest::send_from_vm(nat::VmIndex vm_index, Bytes packet) {
       return;
     }
   }
+  send_to_translator(vm_index, std::move(packet));
+}
+
+void AgentUnderTest::send_to_translator(nat::VmIndex vm_index, Bytes packet) {
   nat::Packet batch{.translator = &translator,
                     .data = packet.data(),
                     .length = static_cast<std::uint32_t>(packet.size()),
@@ -90,10 +94,7 @@ void AgentUnderTest::send_from_border(LeaseId lease_id, Bytes packet) {
 
 std::optional<Bytes> AgentUnderTest::receive_upcalls() {
   const UpcallBatch& batch = fast_path->receive_upcalls();
-  for (const ClosureUpcall& closure : batch.closures) {
-    const auto [public_endpoint, remote] = get_endpoints(closure);
-    translator.reclaim_flow(IpProtocol::Tcp, public_endpoint, remote, current_time);
-  }
+  translator.synchronize_offload(batch.closures, current_time);
   if (batch.frames.empty()) {
     return std::nullopt;
   }

@@ -16,6 +16,9 @@ constexpr MacAddress get_vm_mac_address(nat::VmIndex vm_index) {
   return {2, 0, 0, 0, 1, static_cast<std::uint8_t>(vm_index)};
 }
 
+/// The block of lease `n` starts at port `n * kLeaseSpacing`.
+inline constexpr std::uint16_t kLeaseSpacing = 1024;
+
 /// A packet that an agent sends: to a border if `lease_id` is valid, and otherwise to a VM.
 struct SentPacket {
   LeaseId lease_id;
@@ -31,6 +34,8 @@ class AgentUnderTest final : private nat::TranslatorSink {
   AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gateway, MonotonicTime start_time);
 
   void send_from_vm(nat::VmIndex vm_index, Bytes packet);
+  /// Like send_from_vm for a packet that the program has left to the daemon.
+  void send_to_translator(nat::VmIndex vm_index, Bytes packet);
   void send_from_border(LeaseId lease_id, Bytes packet);
   std::vector<SentPacket> take_sent_packets() { return std::exchange(sent_packets_, {}); }
 

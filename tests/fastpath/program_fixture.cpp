@@ -11,6 +11,12 @@
 
 namespace blocknat::fastpath {
 
+Bytes make_datagram(Endpoint source, Endpoint destination) {
+  Bytes packet(sizeof(Ipv4Header) + sizeof(UdpHeader));
+  build_udp_packet(packet, source, destination, {});
+  return packet;
+}
+
 Bytes encapsulate_packet(const TunnelPacket& tunneled) {
   Bytes payload(tunnel::kDataHeaderSize);
   view_header<tunnel::DataHeader>(payload.data()) =

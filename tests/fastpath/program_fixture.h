@@ -37,6 +37,8 @@ struct TunnelPacket {
   bool operator==(const TunnelPacket&) const = default;
 };
 
+Bytes make_datagram(Endpoint source, Endpoint destination);
+
 Bytes encapsulate_packet(const TunnelPacket& tunneled);
 
 /// Also checks the outer headers.

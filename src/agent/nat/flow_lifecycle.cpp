@@ -16,9 +16,6 @@ namespace {
 constexpr Duration kClosedFlowRetention = 2s;
 /// While a host has at most this many held tuples, closed flows keep their entries throughout.
 constexpr std::uint64_t kMaxRetainedClosedFlows = 1024;
-/// The limit on a host's live flows and held tuples together.
-constexpr std::uint64_t kMaxTuples = 16'000'000;
-static_assert(kMaxTuples < HashIndex::kIndexLimit);
 /// A VM may use this many times the table entries that remain free for its neighbours.
 constexpr std::uint64_t kTableShareFactor = 8;
 constexpr Duration kMaxTimerDelay = (FlowTable::kMaxTimerTicks - 1) * kTickMs * 1ms;
@@ -107,6 +104,7 @@ void terminate_flow(TranslatorState& state, std::uint32_t flow_index, FlowEvent 
   }
   close_flow(state, flow_index, event);
   start_hold(state, flow, elapsed_ms + hold_ms);
+  remove_flow_exclusion(state, flow);
   state.flows.erase_flow(flow_index);
 }
 
@@ -131,7 +129,7 @@ void expire_closed_flow(TranslatorState& state, std::uint32_t flow_index) {
 void handle_flow_timer(TranslatorState& state, std::uint32_t flow_index) {
   Flow& flow = state.flows[flow_index];
   if (flow.is_offloaded) {
-    read_offloaded_flow(state, flow);
+    flow = read_offloaded_flow(state, flow_index);
     if (has_timed_out(state, flow)) {
       remove_offloaded_flow(state, flow_index);
     }
@@ -221,11 +219,13 @@ void retire_closed_flow(TranslatorState& state, std::uint32_t flow_index) {
   start_hold(state, flow,
              elapsed_ms - flow.get_idle_ms(elapsed_ms) +
                  to_milliseconds(state.get_pool(flow).config.reuse_delay));
+  remove_flow_exclusion(state, flow);
   state.flows.erase_flow(flow_index);
 }
 
 void end_flows(TranslatorState& state, FlowEvent event,
                const std::function<bool(const Flow&)>& should_end) {
+  cancel_reservations(state);
   for (std::uint32_t index = 0; index < state.flows.get_index_limit(); ++index) {
     Flow& flow = state.flows[index];
     if (!flow.is_in_use() || !should_end(flow)) {
@@ -259,6 +259,7 @@ void handle_flow_timers(TranslatorState& state, std::span<const std::uint32_t> f
         const Pool& pool = state.get_pool(state.flows[index]);
         __builtin_prefetch(&pool.blocks);
         __builtin_prefetch(&pool.config.reuse_delay);
+        prefetch_offloaded_flow(state, index);
       },
       [&](std::uint32_t index) { handle_flow_timer(state, index); });
 }

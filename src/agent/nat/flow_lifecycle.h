@@ -7,10 +7,15 @@
 #include <tl/expected.hpp>
 
 #include "agent/nat/port_allocator.h"
+#include "agent/nat/port_reservations.h"
 #include "agent/nat/translator_state.h"
 #include "packet/parse.h"
 
 namespace blocknat::nat {
+
+/// The limit on a host's live flows and held tuples together.
+inline constexpr std::uint64_t kMaxTuples = 16'000'000;
+static_assert(kMaxTuples < HashIndex::kIndexLimit);
 
 /// Creates a flow in state Opening for the first packet `parsed`, and returns its index.
 tl::expected<std::uint32_t, RefusalReason> create_flow(TranslatorState& state, VmIndex vm_index,
@@ -54,6 +59,9 @@ FlowInfo describe_flow(const TranslatorState& state, const Flow& flow);
 /// The first step of every entry point of the translator.
 inline void advance_time(TranslatorState& state, MonotonicTime current_time) {
   state.clock.advance_to(current_time);
+  if (state.offload != nullptr) [[unlikely]] {
+    adopt_opened_flows(state);
+  }
   if (state.has_withdrawn_flows) [[unlikely]] {
     end_withdrawn_flows(state);
   }

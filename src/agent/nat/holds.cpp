@@ -94,6 +94,7 @@ std::size_t expire_holds(TranslatorState& state, std::int64_t tick) {
         if (destination.tuple_count == 1) {
           __builtin_prefetch(
               destinations.get_index().locate_bucket(destinations.hash_key(destination.get_key())));
+          prefetch_destination_exclusion(state, destination.protocol, destination.get_key().remote);
         }
       },
       [&](const Hold& hold) {
@@ -122,8 +123,17 @@ void handle_stray_packet(TranslatorState& state, const Packet& packet, const Par
       (parsed.protocol == IpProtocol::Tcp || state.strays.get_entry_count() >= kMaxStrayRecords)) {
     return;
   }
+  const std::uint32_t previous_count = state.strays.get_entry_count();
   StrayRecord& stray =
       state.strays[make_inbound_key(parsed.protocol, parsed.destination, parsed.source)];
+  if (state.strays.get_entry_count() != previous_count) {
+    add_destination_exclusion(state, parsed.protocol, parsed.source);
+  }
+  if (state.offload != nullptr && parsed.protocol == IpProtocol::Udp &&
+      stray.expiry_ms <= state.clock.get_elapsed_ms()) {
+    // The tuple may be reserved.
+    cancel_reservations_toward(state, {parsed.source, entry->second.pool_index, parsed.protocol});
+  }
   stray.expiry_ms = state.clock.get_elapsed_ms() +
                     to_milliseconds(state.pools[entry->second.pool_index].config.reuse_delay);
   if (parsed.protocol == IpProtocol::Tcp) {
@@ -139,8 +149,12 @@ void handle_stray_packet(TranslatorState& state, const Packet& packet, const Par
 }
 
 void discard_expired_strays(TranslatorState& state, std::uint32_t page_index) {
-  state.strays.erase_in_page(page_index, [&](const StrayRecord& stray) {
-    return stray.expiry_ms < state.clock.get_elapsed_ms();
+  state.strays.erase_in_page(page_index, [&](const FlowKey& key, const StrayRecord& stray) {
+    const bool has_expired = stray.expiry_ms < state.clock.get_elapsed_ms();
+    if (has_expired) {
+      remove_destination_exclusion(state, key.get_protocol(), key.get_remote());
+    }
+    return has_expired;
   });
 }
 

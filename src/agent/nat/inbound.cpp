@@ -29,7 +29,7 @@ void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPa
   }
   Flow& flow = state.flows[flow_index];
   if (flow.is_offloaded) {
-    read_offloaded_flow(state, flow);
+    flow = read_offloaded_flow(state, flow_index);
   }
   if (flow.lease_id != packet.lease_id) {
     state.count_drop(DropReason::LeaseMismatch);

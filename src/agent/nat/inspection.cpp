@@ -79,7 +79,7 @@ void Translator::visit_flows(const std::function<bool(const FlowInfo&)>& visit) 
       continue;
     }
     if (flow.is_offloaded) {
-      read_offloaded_flow(state_, flow);
+      flow = read_offloaded_flow(state_, index);
     }
     if (!visit(describe_flow(state_, flow))) {
       return;

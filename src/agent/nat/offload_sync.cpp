@@ -3,11 +3,47 @@
 #include <algorithm>
 
 #include "agent/nat/flow_lifecycle.h"
+#include "agent/nat/tables/stages.h"
 #include "agent/nat/translator.h"
-#include "agent/nat/types/offload.h"
 
 namespace blocknat::nat {
 namespace {
+
+void merge_activity(const TranslatorState& state, Flow& flow, const FlowActivity& activity) {
+  const std::int64_t elapsed_ms = state.clock.get_elapsed_ms();
+  const std::int64_t idle_ms = std::clamp<std::int64_t>(
+      to_milliseconds(state.clock.get_current_time() - activity.last_activity_time), 0,
+      flow.get_idle_ms(elapsed_ms));
+  flow.last_activity_ms = static_cast<std::uint32_t>(elapsed_ms - idle_ms);
+  const FlowProgress& progress = activity.progress;
+  flow.vm_tcp = progress.vm_tcp;
+  flow.remote_tcp = progress.remote_tcp;
+  flow.reset_directions = progress.reset_directions;
+  flow.has_window_scale = progress.has_window_scale;
+  flow.syn_digest = progress.syn_digest;
+  // Only close_flow may set state Closed, because it updates the counts.
+  flow.state = progress.state == FlowState::Closed ? FlowState::Closing : progress.state;
+}
+
+}  // namespace
+
+void attach_offload(TranslatorState& state, FlowOffload& backend) {
+  state.offload = std::make_unique<OffloadState>(backend);
+  for (std::uint32_t index = 0; index < state.flows.get_index_limit(); ++index) {
+    if (state.flows[index].is_in_use()) {
+      add_flow_exclusion(state, state.flows[index]);
+    }
+  }
+  for (std::uint32_t index = 0; index < state.destinations.get_index_limit(); ++index) {
+    if (state.destinations[index].is_in_use()) {
+      const DestinationKey key = state.destinations[index].get_key();
+      add_destination_exclusion(state, key.protocol, key.remote);
+    }
+  }
+  state.strays.visit_entries([&](const FlowKey& key, const StrayRecord& /*stray*/) {
+    add_destination_exclusion(state, key.get_protocol(), key.get_remote());
+  });
+}
 
 OffloadedFlow make_offloaded_flow(const TranslatorState& state, const Flow& flow) {
   const Vm& vm = state.vms[flow.vm_index];
@@ -21,36 +57,32 @@ OffloadedFlow make_offloaded_flow(const TranslatorState& state, const Flow& flow
           .gateway = &state.get_pool(flow).config,
           .activity = {state.clock.get_current_time() - idle_time,
                        {flow.vm_tcp, flow.remote_tcp, flow.state, flow.reset_directions,
-                        flow.has_window_scale}}};
+                        flow.has_window_scale, flow.syn_digest}}};
 }
 
-void merge_activity(const TranslatorState& state, Flow& flow, const FlowActivity& activity) {
-  const std::int64_t elapsed_ms = state.clock.get_elapsed_ms();
-  const std::int64_t idle_ms = std::clamp<std::int64_t>(
-      to_milliseconds(state.clock.get_current_time() - activity.last_activity_time), 0,
-      flow.get_idle_ms(elapsed_ms));
-  flow.last_activity_ms = static_cast<std::uint32_t>(elapsed_ms - idle_ms);
-  const FlowProgress& progress = activity.progress;
-  flow.vm_tcp = progress.vm_tcp;
-  flow.remote_tcp = progress.remote_tcp;
-  flow.reset_directions = progress.reset_directions;
-  // Only close_flow may set state Closed, because it updates the counts.
-  flow.state = progress.state == FlowState::Closed ? FlowState::Closing : progress.state;
+void install_offloaded_flow(TranslatorState& state, std::uint32_t flow_index) {
+  Flow& flow = state.flows[flow_index];
+  if (!flow.is_live()) {
+    return;
+  }
+  const OffloadHandle handle =
+      state.offload->backend.install_flow(make_offloaded_flow(state, flow));
+  flow.is_offloaded = handle != kNoOffloadHandle;
+  state.offload->link_flow(flow_index, handle);
 }
 
-}  // namespace
-
-void install_offloaded_flow(TranslatorState& state, Flow& flow) {
-  flow.is_offloaded = state.offload->install_flow(make_offloaded_flow(state, flow));
-}
-
-void read_offloaded_flow(const TranslatorState& state, Flow& flow) {
-  merge_activity(state, flow, state.offload->read_flow(make_offloaded_flow(state, flow)));
+Flow read_offloaded_flow(const TranslatorState& state, std::uint32_t flow_index) {
+  Flow flow = state.flows[flow_index];
+  merge_activity(state, flow,
+                 state.offload->backend.read_flow(state.offload->handles[flow_index],
+                                                  state.clock.get_current_time()));
+  return flow;
 }
 
 void remove_offloaded_flow(TranslatorState& state, std::uint32_t flow_index) {
   Flow& flow = state.flows[flow_index];
-  const FlowActivity activity = state.offload->remove_flow(make_offloaded_flow(state, flow));
+  const FlowActivity activity = state.offload->backend.remove_flow(
+      state.offload->handles[flow_index], state.clock.get_current_time());
   merge_activity(state, flow, activity);
   flow.is_offloaded = false;
   if (activity.progress.state == FlowState::Closed) {
@@ -59,14 +91,22 @@ void remove_offloaded_flow(TranslatorState& state, std::uint32_t flow_index) {
   }
 }
 
-void Translator::reclaim_flow(IpProtocol protocol, Endpoint public_endpoint, Endpoint remote,
-                              MonotonicTime current_time) {
+void Translator::synchronize_offload(std::span<const OffloadHandle> closed_flows,
+                                     MonotonicTime current_time) {
   advance_time(state_, current_time);
-  const std::uint32_t flow_index = state_.flows.find_flow(
-      Direction::Inbound, make_inbound_key(protocol, public_endpoint, remote));
-  if (flow_index != kNoIndex && state_.flows[flow_index].is_offloaded) {
-    remove_offloaded_flow(state_, flow_index);
-  }
+  const auto get_flow_index = [&](OffloadHandle handle) {
+    return state_.offload->flow_indexes.at(handle);
+  };
+  // A handle that was reused meanwhile takes back a live flow, which its next packet reinstalls.
+  run_stages(
+      closed_flows,
+      [&](OffloadHandle handle) { __builtin_prefetch(&state_.flows[get_flow_index(handle)]); },
+      [&](OffloadHandle handle) { prefetch_offloaded_flow(state_, get_flow_index(handle)); },
+      [&](OffloadHandle handle) {
+        if (state_.flows[get_flow_index(handle)].is_offloaded) {
+          remove_offloaded_flow(state_, get_flow_index(handle));
+        }
+      });
 }
 
 }  // namespace blocknat::nat

@@ -105,8 +105,9 @@ void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPa
   mark_forwarded(state, flow, packet, parsed);
 }
 
-void forward_first_packet(TranslatorState& state, Flow& flow, Packet& packet,
+void forward_first_packet(TranslatorState& state, std::uint32_t flow_index, Packet& packet,
                           const ParsedPacket& parsed) {
+  Flow& flow = state.flows[flow_index];
   if (parsed.kind == PacketKind::Tcp) {
     const std::uint8_t window_scale = process_handshake_options(state, packet, parsed);
     if (flow.state == FlowState::Opening) {
@@ -115,7 +116,7 @@ void forward_first_packet(TranslatorState& state, Flow& flow, Packet& packet,
     }
   }
   if (state.offload != nullptr) {
-    install_offloaded_flow(state, flow);
+    install_offloaded_flow(state, flow_index);
   }
   forward_packet(state, flow, packet, parsed);
 }
@@ -137,9 +138,11 @@ Outcome open_flow(TranslatorState& state, Packet& packet, const ParsedPacket& pa
     refuse_packet(state, packet, parsed, RefusalReason::Overloaded);
     return Outcome::Handled;
   }
-  const auto flow_index = create_flow(state, packet.vm_index, parsed);
+  const auto flow_index = state.offload != nullptr
+                              ? create_flow_with_offload(state, packet.vm_index, parsed)
+                              : create_flow(state, packet.vm_index, parsed);
   if (flow_index) {
-    forward_first_packet(state, state.flows[*flow_index], packet, parsed);
+    forward_first_packet(state, *flow_index, packet, parsed);
     return Outcome::CreatedFlow;
   }
   if (flow_index.error() == RefusalReason::PoolExhausted) {
@@ -170,7 +173,7 @@ Outcome handle_repeated_syn(TranslatorState& state, std::uint32_t flow_index, Pa
       return Outcome::Handled;
     }
   }
-  forward_first_packet(state, flow, packet, parsed);
+  forward_first_packet(state, flow_index, packet, parsed);
   return Outcome::Handled;
 }
 

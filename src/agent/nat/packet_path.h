@@ -155,8 +155,8 @@ template <Direction PacketDirection>
     flow.state = kIsOutbound ? flow.state : FlowState::Established;
     flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
   }
-  if (state.offload != nullptr && flow.is_live()) {
-    install_offloaded_flow(state, flow);
+  if (state.offload != nullptr) {
+    install_offloaded_flow(state, flow_index);
   }
   return is_accepted;
 }

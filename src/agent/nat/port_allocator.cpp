@@ -5,6 +5,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "agent/nat/lease_management.h"
+#include "agent/nat/offload_sync.h"
 
 namespace blocknat::nat {
 namespace {
@@ -161,6 +162,7 @@ Tuple reserve_tuple(TranslatorState& state, VmIndex vm_index, const DestinationK
                     std::uint32_t destination_index, PortPosition position) {
   if (destination_index == kNoIndex) {
     destination_index = state.destinations.insert_destination(key, vm_index);
+    add_destination_exclusion(state, key.protocol, key.remote);
   }
   Vm& vm = state.vms[vm_index];
   BlockSet& blocks = state.pools[key.pool_index].blocks;
@@ -186,6 +188,7 @@ void free_tuple(TranslatorState& state, VmIndex vm_index, Tuple tuple) {
   --vm.tuple_count;
   --state.counters.held_tuple_count;
   if (destination.tuple_count == 0) {
+    remove_destination_exclusion(state, destination.protocol, destination.get_key().remote);
     state.destinations.erase_destination(tuple.destination_index);
     if (pool.busiest_destination_index == tuple.destination_index) {
       pool.busiest_destination_index = kNoIndex;

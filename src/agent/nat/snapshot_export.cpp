@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "agent/nat/flow_lifecycle.h"
-#include "agent/nat/offload_sync.h"
 #include "agent/nat/snapshot_format.h"
 #include "agent/nat/translator.h"
 
@@ -97,7 +96,6 @@ void encode_flow(const TranslatorState& state, const Flow& flow, Snapshot::Flow&
   message.set_private_port(flow.private_port);
   message.set_state(static_cast<Snapshot::Flow::State>(flow.state));
   message.set_idle_ms(flow.get_idle_ms(state.clock.get_elapsed_ms()));
-  message.set_is_offloaded(flow.is_offloaded);
   if (flow.protocol == IpProtocol::Tcp) {
     encode_tcp_peer(flow.vm_tcp, *message.mutable_vm_tcp());
     encode_tcp_peer(flow.remote_tcp, *message.mutable_remote_tcp());
@@ -137,6 +135,7 @@ void encode_stray(const TranslatorState& state, const FlowKey& key, const StrayR
 
 std::string Translator::export_state(MonotonicTime current_time) {
   TranslatorState& state = state_;
+  BLOCKNAT_CHECK(state.offload == nullptr, "an offloaded flow could advance after its export");
   advance_time(state, current_time);
   google::protobuf::Arena arena;
   Snapshot& snapshot = *google::protobuf::Arena::CreateMessage<Snapshot>(&arena);
@@ -153,9 +152,6 @@ std::string Translator::export_state(MonotonicTime current_time) {
     encode_vm(state, vm_index, *snapshot.add_vms());
   }
   for (std::uint32_t index = 0; index < state.flows.get_index_limit(); ++index) {
-    if (state.flows[index].is_offloaded) {
-      read_offloaded_flow(state, state.flows[index]);
-    }
     if (state.flows[index].is_in_use()) {
       encode_flow(state, state.flows[index], *snapshot.add_flows());
     }

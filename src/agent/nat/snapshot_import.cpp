@@ -160,7 +160,6 @@ Status import_flow(TranslatorState& state, const Snapshot::Flow& message) {
   flow.vm_tcp = decode_tcp_peer(message.vm_tcp());
   flow.remote_tcp = decode_tcp_peer(message.remote_tcp());
   flow.syn_digest = static_cast<std::uint16_t>(message.syn_digest());
-  flow.is_offloaded = message.is_offloaded() && state.offload != nullptr;
   flow.reset_directions = message.reset_directions() & 3;
   flow.has_window_scale = message.has_window_scale();
   schedule_flow_timer(state, state.flows.insert_flow(flow));

@@ -55,6 +55,7 @@ bool has_same_timeouts(const GatewayConfig& first, const GatewayConfig& second) 
 
 /// Takes every flow back from the offload, where it has its old timeout, and sets its timer.
 void reschedule_flows(TranslatorState& state) {
+  cancel_reservations(state);
   for (std::uint32_t index = 0; index < state.flows.get_index_limit(); ++index) {
     if (state.flows[index].is_offloaded) {
       remove_offloaded_flow(state, index);
@@ -94,6 +95,7 @@ void set_block_draining(TranslatorState& state, BlockLocation location, bool is_
   const BlockState block_state = pool.blocks.get_blocks()[location.slot].state;
   if (block_state != BlockState::Withdrawn &&
       is_draining != (block_state == BlockState::Draining)) {
+    cancel_reservations(state);
     pool.blocks.set_block_state(location.slot,
                                 is_draining ? BlockState::Draining : BlockState::Usable);
     reconcile_pool(state, pool);
@@ -161,6 +163,9 @@ void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_
   BLOCKNAT_CHECK(config.block_size == pool.config.block_size, "block_size changed from {} to {}",
                  pool.config.block_size, config.block_size);
   pool.is_declared = true;
+  if (config != pool.config) {
+    cancel_reservations(state_);
+  }
   if (!has_same_timeouts(std::exchange(pool.config, config), config)) {
     reschedule_flows(state_);
   }
@@ -317,6 +322,7 @@ void Translator::handle_timeout(MonotonicTime current_time) {
   const bool is_tick_due = state.clock.get_tick() > state.expiry.processed_tick;
   if (is_tick_due) {
     run_expiry_slice(state);
+    expire_reservations(state);
   }
   if (current_time >= state.buffer_deadline || (is_tick_due && state.pending_cost != 0)) {
     process_buffers(state);
@@ -328,9 +334,10 @@ void Translator::handle_timeout(MonotonicTime current_time) {
 
 void Translator::set_offload(FlowOffload* offload, MonotonicTime current_time) {
   state_.clock.advance_to(current_time);
-  if (offload != state_.offload) {
-    reschedule_flows(state_);
-    state_.offload = offload;
+  reschedule_flows(state_);
+  state_.offload.reset();
+  if (offload != nullptr) {
+    attach_offload(state_, *offload);
   }
 }
 

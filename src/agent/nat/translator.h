@@ -77,9 +77,8 @@ class Translator {
   /// Hands live flows to `offload`, or takes all of them back if it is null.
   void set_offload(FlowOffload* offload, MonotonicTime current_time);
 
-  /// Takes a flow back from the offload, if it is there.
-  void reclaim_flow(IpProtocol protocol, Endpoint public_endpoint, Endpoint remote,
-                    MonotonicTime current_time);
+  /// Adopts the flows that the offload has opened, and takes back those that it reports as closed.
+  void synchronize_offload(std::span<const OffloadHandle> closed_flows, MonotonicTime current_time);
 
   const TranslatorCounters& get_counters() const;
   std::vector<VmStatus> list_vms() const;
@@ -94,10 +93,10 @@ class Translator {
   std::size_t get_memory_usage() const;
 
   /// Serializes gateways, VMs, leases, flows and holds, in a versioned format, for live handover.
-  /// Offloaded flows are read, and stay installed.
+  /// Like import_state, it requires that no offload is set.
   std::string export_state(MonotonicTime current_time);
   /// Restores export_state's result into a new translator. VM indexes are preserved. After an
-  /// error the translator must be discarded. An inherited offload must be set before this call.
+  /// error the translator must be discarded.
   Status import_state(std::string_view serialized_state, MonotonicTime current_time);
 
   /// For the implementation files of this directory.

@@ -5,10 +5,12 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "agent/nat/demand_estimator.h"
 #include "agent/nat/expiry_clock.h"
+#include "agent/nat/offload_state.h"
 #include "agent/nat/rate_limiter.h"
 #include "agent/nat/tables/block_set.h"
 #include "agent/nat/tables/destination_table.h"
@@ -21,8 +23,6 @@
 #include "packet/parse.h"
 
 namespace blocknat::nat {
-
-class FlowOffload;
 
 /// Owns the holds that stray packets caused. It is never attached.
 inline constexpr VmIndex kNoVm = 0;
@@ -141,7 +141,7 @@ struct alignas(64) TranslatorState {
 
   // Ordered by how often they are read: per packet, per flow, and rarely.
   ExpiryClock clock;
-  FlowOffload* offload = nullptr;
+  std::unique_ptr<OffloadState> offload;
   /// Flows on withdrawn blocks exist, and must end before another packet is translated.
   bool has_withdrawn_flows = false;
   bool has_control_update = false;

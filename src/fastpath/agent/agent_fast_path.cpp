@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <bit>
-#include <numeric>
 
 #include "fastpath/offload_expander.h"
 #include "fastpath/routes.h"
@@ -44,10 +43,15 @@ std::function<void()> make_filter_setter(int packet_socket, const EthernetGatewa
 Result<std::unique_ptr<AgentFastPath>> AgentFastPath::create(const AgentFastPathOptions& options) {
   BLOCKNAT_RETURN_IF_ERROR(Attachments::check_kernel_support());
   // A flow has two references, so a full table leaves the buckets half empty.
-  const std::uint32_t bucket_count = std::bit_ceil(4 * options.flow_capacity / kBucketSize);
-  BLOCKNAT_ASSIGN_OR_RETURN(object,
-                            BpfObject::load(kObjectFile, {{"flow_entries", options.flow_capacity},
-                                                          {"flow_buckets", bucket_count}}));
+  const std::uint32_t bucket_count =
+      std::bit_ceil(std::max(options.flow_capacity / 4, kFlowBucketsPerDestinationBucket));
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      object,
+      BpfObject::load(
+          kObjectFile,
+          {{"flow_entries", std::min(options.flow_capacity + kFirstEntryIndex, kMaxFlowCapacity)},
+           {"flow_buckets", bucket_count},
+           {"destination_buckets", bucket_count / kFlowBucketsPerDestinationBucket}}));
   BLOCKNAT_ASSIGN_OR_RETURN(upcalls, UpcallRing::open(object));
   return std::unique_ptr<AgentFastPath>(
       new AgentFastPath(std::move(object), std::move(upcalls), options));
@@ -60,9 +64,8 @@ AgentFastPath::AgentFastPath(BpfObject object, std::unique_ptr<UpcallRing> upcal
       upcalls_(std::move(upcalls)),
       settings_(object_.get_array<AgentSettings>("settings_map").front()),
       ports_(object_.get_array<VmPort>("vm_ports")),
-      flows_(settings_, object_.get_array<FlowEntry>("flow_entries"),
-             object_.get_array<FlowBucket>("flow_buckets")),
-      free_port_indexes_(ports_.size()) {
+      openings_(object_.get_array<OpeningQueue>("opening_queue").front()),
+      flows_(object_, settings_, openings_) {
   settings_ = {
       .hash_seed = generate_nonce(),
       .bucket_mask =
@@ -71,20 +74,23 @@ AgentFastPath::AgentFastPath(BpfObject object, std::unique_ptr<UpcallRing> upcal
       .underlay_port = to_wire(options.underlay.port),
       .max_segment_size =
           static_cast<std::uint16_t>(options.tunnel_mtu - sizeof(Ipv4Header) - sizeof(TcpHeader))};
-  std::iota(free_port_indexes_.rbegin(), free_port_indexes_.rend(), 0);
 }
 
 void AgentFastPath::attach_vm(const VmAttachment& attachment) {
   const std::optional<LinkProperties> link = query_link(attachment.interface_index);
-  // A VM that still has flows from an earlier interface stays in user space.
-  if (!link || free_port_indexes_.empty() || vms_.contains(attachment.port_handle)) {
+  // A VmPort is reused only after its VM is detached and has no entry left.
+  std::uint16_t port_index = 0;
+  while (port_index < ports_.size() &&
+         (ports_[port_index].interface.interface_index != 0 || flows_.has_entries(port_index))) {
+    ++port_index;
+  }
+  if (!link || port_index == ports_.size() || vms_.contains(attachment.port_handle)) {
     return;
   }
   const Vm& vm =
-      vms_[attachment.port_handle] = {.port_index = free_port_indexes_.back(),
+      vms_[attachment.port_handle] = {.port_index = port_index,
                                       .gateway = attachment.gateway,
                                       .bridge_port_socket = attachment.bridge_port_socket};
-  free_port_indexes_.pop_back();
   const Delivery existing_delivery =
       link->has_remote_peer ? Delivery::ReceiveOnPeer : Delivery::Transmit;
   ports_[vm.port_index] = {
@@ -105,10 +111,10 @@ void AgentFastPath::attach_vm(const VmAttachment& attachment) {
 
 void AgentFastPath::detach_vm(std::uint64_t port_handle) {
   const auto entry = vms_.find(port_handle);
-  if (entry == vms_.end() || entry->second.gateway == nullptr) {
+  if (entry == vms_.end()) {
     return;
   }
-  Vm& vm = entry->second;
+  const Vm& vm = entry->second;
   VmPort& port = ports_[vm.port_index];
   // The filter is restored now, and again after an attachment that may still be in progress.
   const auto restore_filter =
@@ -117,8 +123,7 @@ void AgentFastPath::detach_vm(std::uint64_t port_handle) {
   HashMap(object_.get_map_descriptor("port_indexes")).erase_key(port.interface.interface_index);
   port = {};
   restore_filter();
-  vm.gateway = nullptr;
-  release_port_if_unused(port_handle, vm);
+  vms_.erase(entry);
 }
 
 void AgentFastPath::set_borders(HostId host_id, const std::set<Ipv4Address>& members,
@@ -128,12 +133,14 @@ void AgentFastPath::set_borders(HostId host_id, const std::set<Ipv4Address>& mem
   for (const Ipv4Address address : members_) {
     if (!members.contains(address)) {
       borders.erase_key(to_wire(address).raw);
+      settings_.border_cache[get_border_cache_index(to_wire(address))] = {};
     }
   }
   for (const bool is_member = true; const Ipv4Address address : members) {
     if (!members_.contains(address)) {
       borders.store_value(to_wire(address).raw, &is_member);
     }
+    settings_.border_cache[get_border_cache_index(to_wire(address))] = to_wire(address);
   }
   members_ = members;
   const std::scoped_lock lock(route_mutex_);
@@ -169,38 +176,34 @@ Duration AgentFastPath::refresh_routes() {
   return delay;
 }
 
-bool AgentFastPath::install_flow(const nat::OffloadedFlow& flow) {
+nat::OffloadHandle AgentFastPath::install_flow(const nat::OffloadedFlow& flow) {
+  const std::optional<std::uint16_t> port_index = prepare_port(flow);
+  return port_index ? flows_.install_flow(flow, *port_index) : nat::kNoOffloadHandle;
+}
+
+bool AgentFastPath::offer_ports(const nat::PortOffer& offer) {
+  const std::optional<std::uint16_t> port_index = prepare_port(offer.pattern);
+  return port_index && flows_.offer_ports(offer, *port_index);
+}
+
+std::optional<std::uint16_t> AgentFastPath::prepare_port(const nat::OffloadedFlow& flow) {
   const auto entry = vms_.find(flow.port_handle);
-  if (flow.protocol == IpProtocol::Icmp || entry == vms_.end() ||
-      entry->second.gateway == nullptr) {
-    return false;
+  if (flow.protocol == IpProtocol::Icmp || entry == vms_.end()) {
+    return std::nullopt;
   }
-  Vm& vm = entry->second;
+  const Vm& vm = entry->second;
   VmPort& port = ports_[vm.port_index];
   VmPort updated_port = port;
   updated_port.interface.ethernet = get_ethernet_addresses(*vm.gateway);
   updated_port.interface.block_size = static_cast<std::uint16_t>(flow.gateway->block_size);
   updated_port.timeouts = get_idle_timeouts(*flow.gateway);
   if (updated_port != port) {
-    if (vm.flow_count != 0) {
-      return false;  // The installed flows belong to another station or configuration.
+    if (flows_.has_entries(vm.port_index)) {
+      return std::nullopt;  // The installed flows belong to another station or configuration.
     }
     port = updated_port;
   }
-  const bool is_inserted = flows_.insert_flow(flow, vm.port_index, port.interface.interface_index);
-  vm.flow_count += is_inserted ? 1 : 0;
-  return is_inserted;
-}
-
-nat::FlowActivity AgentFastPath::remove_flow(const nat::OffloadedFlow& flow) {
-  const std::size_t previous_count = flows_.get_flow_count();
-  const nat::FlowActivity activity = flows_.remove_flow(flow);
-  if (flows_.get_flow_count() != previous_count) {
-    Vm& vm = vms_.at(flow.port_handle);
-    --vm.flow_count;
-    release_port_if_unused(flow.port_handle, vm);
-  }
-  return activity;
+  return vm.port_index;
 }
 
 const UpcallBatch& AgentFastPath::receive_upcalls() {
@@ -226,7 +229,7 @@ std::span<const Datagram> AgentFastPath::send_datagrams(std::span<const Datagram
 
 bool AgentFastPath::check_sender(const VmFrame& frame) {
   const auto entry = vms_.find(frame.port_handle);
-  if (entry == vms_.end() || entry->second.gateway == nullptr) {
+  if (entry == vms_.end()) {
     return false;
   }
   if (view_header<EthernetHeader>(frame.bytes.data()).source ==
@@ -234,7 +237,7 @@ bool AgentFastPath::check_sender(const VmFrame& frame) {
     return true;
   }
   // The sender's next frames go to the socket, from which the gateway learns MAC addresses.
-  if (entry->second.flow_count == 0) {
+  if (!flows_.has_entries(entry->second.port_index)) {
     ports_[entry->second.port_index].interface.ethernet =
         get_ethernet_addresses(*entry->second.gateway);
   }
@@ -245,13 +248,6 @@ void AgentFastPath::attach_to_underlay(unsigned interface_index) {
   if (interface_index != 0 && underlay_interfaces_.insert(interface_index).second) {
     attachments_.attach_program(object_.get_program_descriptor("forward_inbound"), interface_index,
                                 Hook::Ingress);
-  }
-}
-
-void AgentFastPath::release_port_if_unused(std::uint64_t port_handle, Vm vm) {
-  if (vm.gateway == nullptr && vm.flow_count == 0) {
-    free_port_indexes_.push_back(vm.port_index);
-    vms_.erase(port_handle);
   }
 }
 

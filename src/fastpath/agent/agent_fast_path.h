@@ -18,7 +18,7 @@ struct AgentFastPathOptions {
   /// See nat::TranslatorOptions.
   std::uint32_t tunnel_mtu = 1500;
   std::uint32_t vm_mtu = 1500;
-  /// Each flow takes 80 bytes of kernel memory, allocated in advance. Further flows stay in user
+  /// Each flow takes 84 bytes of kernel memory, allocated in advance. Further flows stay in user
   /// space.
   std::uint32_t flow_capacity = 1U << 18U;
 };
@@ -35,7 +35,8 @@ struct VmAttachment {
 };
 
 /// Forwards the TCP and UDP flows of one host inside the kernel. The Translator remains
-/// the only owner of ports: the programs forward only what it has installed. Single-threaded.
+/// the only owner of ports: the programs forward only what it has installed or offered.
+/// Single-threaded.
 class AgentFastPath final : public nat::FlowOffload {
  public:
   static constexpr std::uint32_t kMaxFlowCapacity = kEntryIndexMask + 1;
@@ -53,11 +54,28 @@ class AgentFastPath final : public nat::FlowOffload {
   void set_borders(HostId host_id, const std::set<Ipv4Address>& members,
                    std::span<const Endpoint> selected);
 
-  bool install_flow(const nat::OffloadedFlow& flow) override;
-  nat::FlowActivity read_flow(const nat::OffloadedFlow& flow) override {
-    return flows_.read_flow(flow);
+  nat::OffloadHandle install_flow(const nat::OffloadedFlow& flow) override;
+  nat::FlowActivity read_flow(nat::OffloadHandle handle, MonotonicTime current_time) override {
+    return flows_.read_flow(handle, current_time);
   }
-  nat::FlowActivity remove_flow(const nat::OffloadedFlow& flow) override;
+  nat::FlowActivity remove_flow(nat::OffloadHandle handle, MonotonicTime current_time) override {
+    return flows_.remove_flow(handle, current_time);
+  }
+  void prefetch_flow(const nat::Exclusion& exclusion, Endpoint public_endpoint,
+                     nat::OffloadHandle handle) override {
+    flows_.prefetch_flow(exclusion, public_endpoint, handle);
+  }
+  void add_exclusion(const nat::Exclusion& exclusion) override { flows_.add_exclusion(exclusion); }
+  void remove_exclusion(const nat::Exclusion& exclusion) override {
+    flows_.remove_exclusion(exclusion);
+  }
+  bool offer_ports(const nat::PortOffer& offer) override;
+  void withdraw_ports(std::uint32_t offer_index) override { flows_.withdraw_ports(offer_index); }
+  std::span<const nat::OpenedFlow> take_opened_flows() override {
+    return flows_.take_opened_flows();
+  }
+  void lock() override { openings_.lock(); }
+  void unlock() override { openings_.unlock(); }
 
   /// Returns a descriptor that is readable while upcalls are queued.
   int get_upcall_descriptor() const { return object_.get_map_descriptor("upcalls"); }
@@ -68,15 +86,12 @@ class AgentFastPath final : public nat::FlowOffload {
   /// See FrameSender::send_datagrams.
   std::span<const Datagram> send_datagrams(std::span<const Datagram> datagrams);
 
-  std::size_t get_flow_count() const { return flows_.get_flow_count(); }
+  const KernelFlowTable& get_flows() const { return flows_; }
   const BpfObject& get_object() const { return object_; }
 
  private:
-  /// A VmPort is reused only after its VM is detached and has no flow left.
   struct Vm {
     std::uint16_t port_index = 0;
-    std::size_t flow_count = 0;
-    /// Null once detached.
     const EthernetGateway* gateway = nullptr;
     int bridge_port_socket = -1;
   };
@@ -88,16 +103,17 @@ class AgentFastPath final : public nat::FlowOffload {
   void attach_to_underlay(unsigned interface_index);
   /// Returns false if the frame's sender no longer owns the port.
   bool check_sender(const VmFrame& frame);
-  void release_port_if_unused(std::uint64_t port_handle, Vm vm);
+  /// Returns the index of the flow's VmPort, after updating it, or nothing if it cannot be used.
+  std::optional<std::uint16_t> prepare_port(const nat::OffloadedFlow& flow);
 
   AgentFastPathOptions options_;
   BpfObject object_;
   std::unique_ptr<UpcallRing> upcalls_;
   AgentSettings& settings_;
   std::span<VmPort> ports_;
+  OpeningChannel openings_;
   KernelFlowTable flows_;
   boost::unordered_flat_map<std::uint64_t, Vm> vms_;
-  std::vector<std::uint16_t> free_port_indexes_;
   std::set<Ipv4Address> members_;
   FrameSender sender_{options_.underlay.address};
   Attachments attachments_;

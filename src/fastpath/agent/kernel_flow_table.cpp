@@ -1,9 +1,10 @@
 #include "fastpath/agent/kernel_flow_table.h"
 
-#include <atomic>
+#include <algorithm>
+#include <mutex>
 
+#include "base/check.h"
 #include "fastpath/routes.h"
-#include "io/clock.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -18,24 +19,30 @@ std::uint32_t to_ticks(Duration duration) {
   return static_cast<std::uint32_t>(duration.count() >> kTickShift);
 }
 
-FlowKey make_key(const nat::OffloadedFlow& flow, Endpoint local, std::uint32_t interface_index) {
-  return {to_wire(local.address).raw,
-          to_wire(flow.remote.address).raw,
-          to_wire(local.port).raw,
-          to_wire(flow.remote.port).raw,
-          interface_index,
-          flow.protocol};
+FlowKey make_key(IpProtocol protocol, Endpoint local, Endpoint remote) {
+  return {to_wire(local.address).raw, to_wire(remote.address).raw, to_wire(local.port).raw,
+          to_wire(remote.port).raw, protocol};
 }
 
-void publish_word(std::uint32_t& word, std::uint32_t value) {
-  std::atomic_ref(word).store(value, std::memory_order_release);
+FlowEntry make_entry(const nat::OffloadedFlow& flow, std::uint16_t vm_port_index) {
+  return {.lock = kFlowUnused,
+          .private_address = to_wire(flow.private_endpoint.address),
+          .public_address = to_wire(flow.public_endpoint.address),
+          .remote_address = to_wire(flow.remote.address),
+          .private_port = to_wire(flow.private_endpoint.port),
+          .public_port = to_wire(flow.public_endpoint.port),
+          .remote_port = to_wire(flow.remote.port),
+          .vm_port_index = vm_port_index,
+          .lease_id = flow.lease_id.get_value(),
+          .progress = flow.activity.progress,
+          .last_activity_tick = to_ticks(flow.activity.last_activity_time.time_since_epoch())};
 }
 
-/// A program holds the lock without sleeping or being preempted, so the wait is short.
-void lock_entry(FlowEntry& entry) {
-  while (std::atomic_ref(entry.lock).exchange(kFlowLocked, std::memory_order_acquire) ==
-         kFlowLocked) {
-  }
+/// The result is never earlier than the last packet, so no timeout or hold is cut short.
+nat::FlowActivity get_activity(const FlowEntry& entry, MonotonicTime current_time) {
+  const auto idle_ticks = static_cast<std::int32_t>(to_ticks(current_time.time_since_epoch()) -
+                                                    entry.last_activity_tick);
+  return {current_time - idle_ticks * Duration(1 << kTickShift) + kMaxClockLag, entry.progress};
 }
 
 }  // namespace
@@ -48,102 +55,186 @@ IdleTimeouts get_idle_timeouts(const nat::GatewayConfig& gateway) {
           convert_timeout(gateway.tcp_transitory_timeout)};
 }
 
-bool KernelFlowTable::insert_flow(const nat::OffloadedFlow& flow, std::uint16_t vm_port_index,
-                                  std::uint32_t interface_index) {
-  // The three cache misses of an insertion overlap.
-  const FlowKey inbound_key = make_key(flow, flow.public_endpoint, 0);
-  __builtin_prefetch(&buckets_[hash_flow(inbound_key, settings_).bucket_index]);
-  if (free_indexes_.empty()) {
-    if (outbound_references_.size() == entries_.size()) {
-      return false;
-    }
-    free_indexes_.push_back(outbound_references_.size());
-    outbound_references_.push_back(nullptr);
+KernelFlowTable::KernelFlowTable(const BpfObject& object, const AgentSettings& settings,
+                                 OpeningChannel& openings)
+    : settings_(settings),
+      openings_(openings),
+      entries_(object.get_array<FlowEntry>("flow_entries")),
+      flow_buckets_(object.get_array<FlowBucket>("flow_buckets")),
+      destination_buckets_(object.get_array<FlowBucket>("destination_buckets")),
+      entry_counts_(kMaxVmPortCount) {}
+
+nat::OffloadHandle KernelFlowTable::install_flow(const nat::OffloadedFlow& flow,
+                                                 std::uint16_t vm_port_index) {
+  const KeyLocation inbound =
+      locate_flow(make_key(flow.protocol, flow.public_endpoint, flow.remote));
+  __builtin_prefetch(&inbound.bucket);
+  const KeyLocation outbound =
+      locate_flow(make_key(flow.protocol, flow.private_endpoint, flow.remote));
+  std::uint32_t* exclusion = outbound.find_reference(kExclusionIndex);
+  if (exclusion == nullptr) {
+    // The exclusion is in the overflow count, and the bucket may have room by now.
+    exclusion = add_reference(outbound, kExclusionIndex);
+    publish_word(outbound.bucket.overflow_count,
+                 outbound.bucket.overflow_count - (exclusion != nullptr ? 1 : 0));
   }
-  // The references lead to an unused entry until its state is published.
-  const std::uint32_t index = free_indexes_.back();
-  __builtin_prefetch(&entries_[index]);
-  std::uint32_t* outbound_reference =
-      add_reference(make_key(flow, flow.private_endpoint, interface_index), index);
-  if (outbound_reference == nullptr) {
-    return false;
+  if (exclusion == nullptr || count_free_entries() == 0) {
+    return nat::kNoOffloadHandle;
   }
-  if (add_reference(inbound_key, index) == nullptr) {
-    publish_word(*outbound_reference, 0);
-    return false;
+  const std::uint32_t index = allocate_entry(make_entry(flow, vm_port_index));
+  if (add_reference(inbound, index) == nullptr) {
+    free_entry(index);
+    return nat::kNoOffloadHandle;
   }
-  free_indexes_.pop_back();
-  outbound_references_[index] = outbound_reference;
-  entries_[index] = {
-      .lock = kFlowUnused,
-      .private_address = to_wire(flow.private_endpoint.address),
-      .public_address = to_wire(flow.public_endpoint.address),
-      .remote_address = to_wire(flow.remote.address),
-      .private_port = to_wire(flow.private_endpoint.port),
-      .public_port = to_wire(flow.public_endpoint.port),
-      .remote_port = to_wire(flow.remote.port),
-      .vm_port_index = vm_port_index,
-      .lease_id = flow.lease_id.get_value(),
-      .progress = flow.activity.progress,
-      .last_activity_tick = to_ticks(flow.activity.last_activity_time.time_since_epoch())};
+  publish_word(*exclusion, outbound.tag | index);
   publish_word(entries_[index].lock, static_cast<std::uint32_t>(flow.protocol));
+  return index;
+}
+
+nat::FlowActivity KernelFlowTable::read_flow(nat::OffloadHandle handle,
+                                             MonotonicTime current_time) {
+  FlowEntry& entry = entries_[handle];
+  const std::uint32_t protocol = lock_word(entry.lock);
+  const nat::FlowActivity activity = get_activity(entry, current_time);
+  publish_word(entry.lock, protocol);
+  return activity;
+}
+
+nat::FlowActivity KernelFlowTable::remove_flow(nat::OffloadHandle handle,
+                                               MonotonicTime current_time) {
+  FlowEntry& entry = entries_[handle];
+  const auto protocol = static_cast<IpProtocol>(lock_word(entry.lock));
+  publish_word(entry.lock, kFlowUnused);
+  const KeyLocation outbound = locate_flow(entry.get_private_key(protocol));
+  publish_word(*outbound.find_reference(handle), outbound.tag | kExclusionIndex);
+  publish_word(*locate_flow(entry.get_public_key(protocol)).find_reference(handle), 0);
+  free_entry(handle);
+  return get_activity(entry, current_time);
+}
+
+void KernelFlowTable::prefetch_flow(const nat::Exclusion& exclusion, Endpoint public_endpoint,
+                                    nat::OffloadHandle handle) {
+  __builtin_prefetch(&locate_exclusion(exclusion).bucket);
+  if (handle != nat::kNoOffloadHandle) {
+    __builtin_prefetch(&entries_[handle]);
+    __builtin_prefetch(
+        &locate_flow(make_key(exclusion.protocol, public_endpoint, exclusion.remote)).bucket);
+  }
+}
+
+// Exclusions with the same bucket and tag are interchangeable, and an overflow excludes every key.
+void KernelFlowTable::add_exclusion(const nat::Exclusion& exclusion) {
+  const KeyLocation location = locate_exclusion(exclusion);
+  if (add_reference(location, kExclusionIndex) == nullptr) {
+    publish_word(location.bucket.overflow_count, location.bucket.overflow_count + 1);
+  }
+}
+
+void KernelFlowTable::remove_exclusion(const nat::Exclusion& exclusion) {
+  const KeyLocation location = locate_exclusion(exclusion);
+  if (std::uint32_t* reference = location.find_reference(kExclusionIndex)) {
+    publish_word(*reference, 0);
+    return;
+  }
+  BLOCKNAT_CHECK(location.bucket.overflow_count != 0, "remote={} has no exclusion",
+                 to_string(exclusion.remote));
+  publish_word(location.bucket.overflow_count, location.bucket.overflow_count - 1);
+}
+
+bool KernelFlowTable::offer_ports(const nat::PortOffer& offer, std::uint16_t vm_port_index) {
+  // Offers take at most half of the entries that flows leave free.
+  if (offered_port_count_ + 2 * offer.ports.size() > count_free_entries()) {
+    return false;
+  }
+  FlowEntry entry = make_entry(offer.pattern, vm_port_index);
+  const KeyLocation location = locate_destination(entry.get_private_key(offer.pattern.protocol));
+  std::uint32_t* reference = add_reference(location, kEndOfOfferIndex);
+  if (reference == nullptr) {
+    return false;
+  }
+  entry.offer = {offer.index, kEndOfOfferIndex, to_ticks(offer.deadline.time_since_epoch()),
+                 offer.pattern.protocol};
+  std::for_each(offer.ports.rbegin(), offer.ports.rend(), [&](const nat::PortOffer::Port& port) {
+    entry.public_address = to_wire(port.public_endpoint.address);
+    entry.public_port = to_wire(port.public_endpoint.port);
+    entry.lease_id = port.lease_id.get_value();
+    entry.offer.next_entry_index = allocate_entry(entry);
+  });
+  offered_port_count_ += offer.ports.size();
+  offer_references_.resize(std::max<std::size_t>(offer_references_.size(), offer.index + 1));
+  offer_references_[offer.index] = reference;
+  publish_word(*reference, location.tag | entry.offer.next_entry_index);
   return true;
 }
 
-nat::FlowActivity KernelFlowTable::read_flow(const nat::OffloadedFlow& flow) {
-  const std::uint32_t* reference = find_inbound_reference(flow);
-  return reference == nullptr ? flow.activity
-                              : read_entry(*reference, static_cast<std::uint32_t>(flow.protocol));
+void KernelFlowTable::withdraw_ports(std::uint32_t offer_index) {
+  std::unique_lock lock(openings_);
+  std::uint32_t index = std::exchange(*offer_references_[offer_index], 0) & kEntryIndexMask;
+  lock.unlock();
+  for (; index != kEndOfOfferIndex; index = entries_[index].offer.next_entry_index) {
+    free_entry(index);
+    --offered_port_count_;
+  }
 }
 
-nat::FlowActivity KernelFlowTable::remove_flow(const nat::OffloadedFlow& flow) {
-  std::uint32_t* reference = find_inbound_reference(flow);
-  if (reference == nullptr) {
-    return flow.activity;
+std::span<const nat::OpenedFlow> KernelFlowTable::take_opened_flows() {
+  const std::span<const nat::OpenedFlow> flows = openings_.take_opened_flows();
+  offered_port_count_ -= flows.size();
+  opened_flow_count_ += flows.size();
+  return flows;
+}
+
+std::uint32_t* KernelFlowTable::KeyLocation::find_value(std::uint32_t value) const {
+  for (std::uint32_t& reference : bucket.references) {
+    if (std::atomic_ref(reference).load(std::memory_order_relaxed) == value) {
+      return &reference;
+    }
   }
-  const nat::FlowActivity activity = read_entry(*reference, kFlowUnused);
-  const std::uint32_t index = *reference & kEntryIndexMask;
-  publish_word(*reference, 0);
-  publish_word(*outbound_references_[index], 0);
+  return nullptr;
+}
+
+KernelFlowTable::KeyLocation KernelFlowTable::locate_flow(const FlowKey& key) {
+  const FlowHash hash = hash_flow(key, settings_);
+  return {flow_buckets_[hash.bucket_index], hash.tag};
+}
+
+KernelFlowTable::KeyLocation KernelFlowTable::locate_destination(const FlowKey& key) {
+  const FlowHash hash = hash_flow(key, settings_);
+  return {destination_buckets_[hash.get_destination_bucket_index()], hash.tag};
+}
+
+KernelFlowTable::KeyLocation KernelFlowTable::locate_exclusion(const nat::Exclusion& exclusion) {
+  const FlowKey key = make_key(exclusion.protocol, exclusion.private_endpoint, exclusion.remote);
+  return key.local_address == 0 ? locate_destination(key) : locate_flow(key);
+}
+
+std::uint32_t* KernelFlowTable::add_reference(KeyLocation location, std::uint32_t index) {
+  const std::scoped_lock lock(openings_);
+  std::uint32_t* reference = location.find_value(0);
+  if (reference != nullptr) {
+    publish_word(*reference, location.tag | index);
+  }
+  return reference;
+}
+
+std::size_t KernelFlowTable::count_free_entries() const {
+  return entries_.size() - index_limit_ + free_indexes_.size();
+}
+
+std::uint32_t KernelFlowTable::allocate_entry(const FlowEntry& contents) {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(index_limit_++);
+  }
+  const std::uint32_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  entries_[index] = contents;
+  ++entry_counts_[contents.vm_port_index];
+  return index;
+}
+
+void KernelFlowTable::free_entry(std::uint32_t index) {
+  --entry_counts_[entries_[index].vm_port_index];
   free_indexes_.push_back(index);
-  return activity;
-}
-
-std::uint32_t* KernelFlowTable::find_inbound_reference(const nat::OffloadedFlow& flow) {
-  const FlowKey key = make_key(flow, flow.public_endpoint, 0);
-  const FlowHash hash = hash_flow(key, settings_);
-  for (std::uint32_t& reference : buckets_[hash.bucket_index].references) {
-    if (hash.matches_reference(reference) &&
-        entries_[reference & kEntryIndexMask].has_public_key(key)) {
-      return &reference;
-    }
-  }
-  return nullptr;
-}
-
-std::uint32_t* KernelFlowTable::add_reference(const FlowKey& key, std::uint32_t entry_index) {
-  const FlowHash hash = hash_flow(key, settings_);
-  for (std::uint32_t& reference : buckets_[hash.bucket_index].references) {
-    if (reference == 0) {
-      publish_word(reference, hash.tag | entry_index);
-      return &reference;
-    }
-  }
-  return nullptr;
-}
-
-nat::FlowActivity KernelFlowTable::read_entry(std::uint32_t reference, std::uint32_t lock_value) {
-  FlowEntry& entry = entries_[reference & kEntryIndexMask];
-  lock_entry(entry);
-  nat::FlowActivity activity{.progress = entry.progress};
-  const std::uint32_t last_activity_tick = entry.last_activity_tick;
-  publish_word(entry.lock, lock_value);
-
-  // The result is never earlier than the last packet, so no timeout or hold is cut short.
-  const MonotonicTime current_time = get_monotonic_time();
-  const std::int64_t idle_ticks = to_ticks(current_time.time_since_epoch()) - last_activity_tick;
-  activity.last_activity_time = current_time - Duration(idle_ticks << kTickShift) + kMaxClockLag;
-  return activity;
 }
 
 }  // namespace blocknat::fastpath

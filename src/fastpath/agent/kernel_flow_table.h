@@ -1,49 +1,81 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "agent/nat/types/offload.h"
+#include "fastpath/agent/opening_channel.h"
 #include "fastpath/bpf/agent_maps.h"
+#include "fastpath/bpf_object.h"
 
 namespace blocknat::fastpath {
 
 IdleTimeouts get_idle_timeouts(const nat::GatewayConfig& gateway);
 
-/// The daemon's side of the flow cache that it shares with the agent's programs. No operation makes
-/// a system call. One thread uses it while the programs run on any CPU.
+/// The daemon's side of the flow table that it shares with the agent's programs. No operation makes
+/// a system call. One thread uses it while the programs run on any CPU. nat::FlowOffload has the
+/// contracts of its methods; a handle is an entry's index.
 class KernelFlowTable {
  public:
-  /// The arguments outlive the table. `settings.bucket_mask` covers `buckets`.
-  KernelFlowTable(const AgentSettings& settings, std::span<FlowEntry> entries,
-                  std::span<FlowBucket> buckets)
-      : settings_(settings), entries_(entries), buckets_(buckets) {}
+  /// The arguments outlive the table.
+  KernelFlowTable(const BpfObject& object, const AgentSettings& settings, OpeningChannel& openings);
 
-  /// Returns false if the table or one of the flow's buckets is full.
-  bool insert_flow(const nat::OffloadedFlow& flow, std::uint16_t vm_port_index,
-                   std::uint32_t interface_index);
+  /// Fails if the table or one of the flow's buckets is full.
+  nat::OffloadHandle install_flow(const nat::OffloadedFlow& flow, std::uint16_t vm_port_index);
+  nat::FlowActivity read_flow(nat::OffloadHandle handle, MonotonicTime current_time);
+  nat::FlowActivity remove_flow(nat::OffloadHandle handle, MonotonicTime current_time);
+  void prefetch_flow(const nat::Exclusion& exclusion, Endpoint public_endpoint,
+                     nat::OffloadHandle handle);
 
-  /// Returns the flow's activity, or `flow.activity` if it is absent.
-  nat::FlowActivity read_flow(const nat::OffloadedFlow& flow);
+  void add_exclusion(const nat::Exclusion& exclusion);
+  void remove_exclusion(const nat::Exclusion& exclusion);
 
-  /// Like read_flow. No packet matches the flow after the returned activity.
-  nat::FlowActivity remove_flow(const nat::OffloadedFlow& flow);
+  bool offer_ports(const nat::PortOffer& offer, std::uint16_t vm_port_index);
+  void withdraw_ports(std::uint32_t offer_index);
+  std::span<const nat::OpenedFlow> take_opened_flows();
 
-  std::size_t get_flow_count() const { return outbound_references_.size() - free_indexes_.size(); }
+  /// An entry is a flow or an offered port.
+  std::size_t get_entry_count() const {
+    return index_limit_ - kFirstEntryIndex - free_indexes_.size();
+  }
+  bool has_entries(std::uint16_t vm_port_index) const { return entry_counts_[vm_port_index] != 0; }
+  std::size_t get_flow_count() const { return get_entry_count() - offered_port_count_; }
+  std::uint64_t get_opened_flow_count() const { return opened_flow_count_; }
 
  private:
-  std::uint32_t* find_inbound_reference(const nat::OffloadedFlow& flow);
-  /// Returns the new reference, or null.
-  std::uint32_t* add_reference(const FlowKey& key, std::uint32_t entry_index);
-  nat::FlowActivity read_entry(std::uint32_t reference, std::uint32_t lock_value);
+  /// Where a key belongs.
+  struct KeyLocation {
+    FlowBucket& bucket;
+    std::uint32_t tag;
+
+    /// Each returns null if there is none.
+    std::uint32_t* find_value(std::uint32_t value) const;
+    std::uint32_t* find_reference(std::uint32_t index) const { return find_value(tag | index); }
+  };
+
+  KeyLocation locate_flow(const FlowKey& key);
+  KeyLocation locate_destination(const FlowKey& key);
+  KeyLocation locate_exclusion(const nat::Exclusion& exclusion);
+  /// Returns the new reference, or null if the bucket is full.
+  std::uint32_t* add_reference(KeyLocation location, std::uint32_t index);
+  std::size_t count_free_entries() const;
+  std::uint32_t allocate_entry(const FlowEntry& contents);
+  void free_entry(std::uint32_t index);
 
   const AgentSettings& settings_;
+  OpeningChannel& openings_;
   std::span<FlowEntry> entries_;
-  std::span<FlowBucket> buckets_;
-  /// For each entry that has been used. The VM's interface may be gone when its flow is removed.
-  std::vector<std::uint32_t*> outbound_references_;
+  std::span<FlowBucket> flow_buckets_;
+  std::span<FlowBucket> destination_buckets_;
+  /// Every entry that has been used is below this.
+  std::uint32_t index_limit_ = kFirstEntryIndex;
   std::vector<std::uint32_t> free_indexes_;
+  /// By VM port.
+  std::vector<std::uint32_t> entry_counts_;
+  /// By offer index.
+  std::vector<std::uint32_t*> offer_references_;
+  std::size_t offered_port_count_ = 0;
+  std::uint64_t opened_flow_count_ = 0;
 };
 
 }  // namespace blocknat::fastpath

@@ -46,7 +46,9 @@ UpcallBatch& UpcallRing::receive_batch() {
 
 bool UpcallRing::add_record(std::span<const std::uint8_t> record) {
   if (record.size() == sizeof(ClosureUpcall)) {
-    batch_.closures.push_back(view_header<ClosureUpcall>(record.data()));
+    if (const auto [index] = view_header<ClosureUpcall>(record.data()); index >= kFirstEntryIndex) {
+      batch_.closures.push_back(index);
+    }
   } else {
     const auto& upcall = view_header<FrameUpcall>(record.data());
     batch_.frames.push_back({upcall.port_handle, arena_.allocate(upcall.frame_size)});

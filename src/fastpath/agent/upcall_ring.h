@@ -3,7 +3,7 @@
 #include <atomic>
 #include <vector>
 
-#include "base/address.h"
+#include "agent/nat/types/offload.h"
 #include "base/result.h"
 #include "fastpath/bpf/agent_maps.h"
 #include "fastpath/bpf_object.h"
@@ -18,14 +18,8 @@ struct VmFrame {
   std::span<std::uint8_t> bytes;
 };
 
-/// Returns the public and the remote endpoint.
-inline std::pair<Endpoint, Endpoint> get_endpoints(const ClosureUpcall& closure) {
-  return {{Ipv4Address(closure.public_address.get()), closure.public_port.get()},
-          {Ipv4Address(closure.remote_address.get()), closure.remote_port.get()}};
-}
-
 struct UpcallBatch {
-  std::vector<ClosureUpcall> closures;
+  std::vector<nat::OffloadHandle> closures;
   std::vector<VmFrame> frames;
   /// More records may be queued.
   bool is_full = false;

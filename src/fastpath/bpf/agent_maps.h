@@ -13,6 +13,10 @@ inline constexpr uint32_t kBorderRouteCount = 2;
 /// The program's clock is CLOCK_MONOTONIC_COARSE in units of 2^20 ns, modulo 2^32.
 inline constexpr unsigned kTickShift = 20;
 
+constexpr uint8_t get_border_cache_index(BigEndian<uint32_t> address) {
+  return address.raw * 0x9e3779b1U >> 24U;
+}
+
 struct AgentSettings {
   uint64_t hash_seed;
   uint32_t bucket_mask;
@@ -22,6 +26,8 @@ struct AgentSettings {
   /// The MSS that fits the tunnel.
   uint16_t max_segment_size;
   TunnelRoute routes[kBorderRouteCount];
+  /// Most keys of the `borders` map, or 0. It saves the helper call of a hash lookup.
+  BigEndian<uint32_t> border_cache[256];
 };
 
 /// How a packet is handed to a VM's interface.
@@ -75,10 +81,8 @@ struct FrameUpcall {
 
 /// A record of the upcall ring: a TCP flow has closed. Its size distinguishes it.
 struct ClosureUpcall {
-  BigEndian<uint32_t> public_address;
-  BigEndian<uint32_t> remote_address;
-  BigEndian<uint16_t> public_port;
-  BigEndian<uint16_t> remote_port;
+  /// Below kFirstEntryIndex if the record only wakes the daemon.
+  uint32_t entry_index;
 };
 static_assert(sizeof(ClosureUpcall) < sizeof(FrameUpcall));
 
@@ -91,14 +95,26 @@ struct FlowKey {
   uint32_t remote_address;
   uint16_t local_port;
   uint16_t remote_port;
-  /// The VM's interface on the private side, and 0 on the public side.
-  uint32_t interface_index;
   IpProtocol protocol;
 };
 
 /// FlowEntry::lock is the flow's IpProtocol while it may be forwarded, or one of these.
 inline constexpr uint32_t kFlowUnused = 0;
 inline constexpr uint32_t kFlowLocked = 0x100;
+
+/// A reference with this index is a nat::Exclusion.
+inline constexpr uint32_t kExclusionIndex = 0;
+/// Ends the list of an offer's entries. Like the entry before it, it matches no packet.
+inline constexpr uint32_t kEndOfOfferIndex = 1;
+inline constexpr uint32_t kFirstEntryIndex = 2;
+
+/// An offered port is an unused entry that lacks only what a first packet provides.
+struct OfferLink {
+  uint32_t offer_index;
+  uint32_t next_entry_index;
+  uint32_t deadline_tick;
+  IpProtocol protocol;
+};
 
 /// One cache line. A program or the daemon swaps `lock` for kFlowLocked before it trusts or writes
 /// the other fields.
@@ -112,8 +128,18 @@ struct FlowEntry {
   BigEndian<uint16_t> remote_port;
   uint16_t vm_port_index;
   uint64_t lease_id;
-  nat::FlowProgress progress;
+  union {
+    nat::FlowProgress progress;
+    OfferLink offer;
+  };
   uint32_t last_activity_tick;
+
+  constexpr FlowKey get_private_key(IpProtocol protocol) const {
+    return {private_address.raw, remote_address.raw, private_port.raw, remote_port.raw, protocol};
+  }
+  constexpr FlowKey get_public_key(IpProtocol protocol) const {
+    return {public_address.raw, remote_address.raw, public_port.raw, remote_port.raw, protocol};
+  }
 
   /// These compare addresses and ports only.
   constexpr bool has_private_key(const FlowKey& key) const {
@@ -130,20 +156,26 @@ struct FlowEntry {
 };
 static_assert(sizeof(FlowEntry) == 64);
 
-inline constexpr uint32_t kBucketSize = 16;
+inline constexpr uint32_t kBucketSize = 15;
+inline constexpr uint32_t kFlowBucketsPerDestinationBucket = 4;
 inline constexpr uint32_t kEntryIndexMask = (1U << 22U) - 1;
 
 /// One cache line of the index, which holds both keys of each flow. A reference is 0, or a key's
 /// tag combined with its entry's index.
 struct FlowBucket {
   uint32_t references[kBucketSize];
+  /// The exclusions for which the bucket had no room.
+  uint32_t overflow_count;
 };
 
 struct FlowHash {
   uint32_t bucket_index;
-  /// Disjoint from kEntryIndexMask. It encodes the protocol and the side exactly, and is never 0.
+  /// Disjoint from kEntryIndexMask. It is never 0.
   uint32_t tag;
 
+  constexpr uint32_t get_destination_bucket_index() const {
+    return bucket_index / kFlowBucketsPerDestinationBucket;
+  }
   constexpr bool matches_reference(uint32_t reference) const {
     return (reference ^ tag) <= kEntryIndexMask;
   }
@@ -152,13 +184,32 @@ struct FlowHash {
 constexpr FlowHash hash_flow(const FlowKey& key, const AgentSettings& settings) {
   uint64_t hash = (uint64_t{key.local_address} << 32U | key.remote_address) ^ settings.hash_seed;
   hash = (hash ^ hash >> 32U) * 0xbf58476d1ce4e5b9ULL;
-  hash ^= uint64_t{key.local_port} << 48U | uint64_t{key.remote_port} << 32U | key.interface_index;
+  hash ^= uint64_t{key.local_port} << 48U | uint64_t{key.remote_port} << 32U |
+          static_cast<uint8_t>(key.protocol);
   hash = (hash ^ hash >> 32U) * 0x94d049bb133111ebULL;
   const auto high = static_cast<uint32_t>(hash >> 32U);
-  const uint32_t kind =
-      (key.protocol == IpProtocol::Tcp ? 2 : 0) | (key.interface_index != 0 ? 1 : 0);
-  const uint32_t digest = high >> 24U;
-  return {high & settings.bucket_mask, (digest != 0 ? digest : 1) << 24U | kind << 22U};
+  const uint32_t tag = high & ~kEntryIndexMask;
+  return {high & settings.bucket_mask, tag != 0 ? tag : ~kEntryIndexMask};
 }
+
+/// A flow that a program has opened.
+struct OpeningRecord {
+  uint32_t offer_index;
+  uint32_t entry_index;
+  BigEndian<uint32_t> remote_address;
+  BigEndian<uint16_t> remote_port;
+  BigEndian<uint16_t> private_port;
+};
+
+inline constexpr uint32_t kOpeningQueueSize = 8192;
+
+struct OpeningQueue {
+  /// 0 or kFlowLocked. It is held to open a flow, to fill a free reference or to withdraw an offer.
+  uint32_t lock;
+  /// Only the programs write the first, and only the daemon the second.
+  uint32_t write_count;
+  uint32_t read_count;
+  alignas(64) OpeningRecord records[kOpeningQueueSize];
+};
 
 }  // namespace blocknat::fastpath

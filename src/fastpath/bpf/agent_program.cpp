@@ -1,7 +1,8 @@
 // The agent's tc programs. They forward the packets of flows that the daemon has installed, and
-// hand every other packet, unchanged, to the daemon.
+// open flows on the ports that it has offered. Every other packet goes to the daemon unchanged.
 
-#include "fastpath/bpf/flow_tracking.h"
+#include "fastpath/bpf/flow_opening.h"
+#include "fastpath/bpf/packet_rewrite.h"
 
 using namespace blocknat;
 using namespace blocknat::fastpath;
@@ -16,96 +17,17 @@ BLOCKNAT_BPF_MAP(port_indexes, BPF_MAP_TYPE_HASH, uint16_t, kMaxVmPortCount, 0);
 
 namespace {
 
-constexpr uint32_t kTransportOffset = kEthernetHeaderSize + sizeof(Ipv4Header);
-
 /// A ring record has a constant size. This one fits a SYN or a DNS query.
 constexpr uint32_t kSmallFrameSize = 168;
 
-/// A TCP header on the stack. The mask proves each index to the verifier.
-struct TcpHeaderCopy {
-  uint8_t bytes[64];
-
-  uint8_t operator[](uint64_t index) const { return bytes[make_opaque(index) % sizeof bytes]; }
-};
-
-/// Updates the transport checksum for a changed field. Only the kernel knows whether that checksum
-/// is complete or left to a device.
-template <typename Field>
-bool update_checksum(__sk_buff& buffer, IpProtocol protocol, Field old_value, Field new_value,
-                     uint64_t flags = 0) {
-  const bool is_tcp = protocol == IpProtocol::Tcp;
-  const uint32_t offset = kTransportOffset + (is_tcp ? __builtin_offsetof(TcpHeader, checksum)
-                                                     : __builtin_offsetof(UdpHeader, checksum));
-  return call_helper<BPF_FUNC_l4_csum_replace>(
-             &buffer, offset, uint64_t{old_value}, uint64_t{new_value},
-             flags | (is_tcp ? 0 : BPF_F_MARK_MANGLED_0) | sizeof(Field)) == 0;
+uint32_t read_tick() {
+  return call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift;
 }
 
-/// Replaces the VM's side of the packet's addresses and ports.
-template <Direction PacketDirection>
-bool rewrite_packet(__sk_buff& buffer, const FlowLookup& lookup) {
-  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
-  auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize,
-                                            sizeof(Ipv4Header) + sizeof(UdpHeader));
-  if (packet == nullptr) {
-    return false;
-  }
-  Ipv4Header& ip = packet->ip;
-  (kIsOutbound ? ip.source : ip.destination).raw = lookup.translated_address;
-  (kIsOutbound ? packet->udp.source_port : packet->udp.destination_port).raw =
-      lookup.translated_port;
-  if (kIsOutbound && !ip.has_dont_fragment() && ip.total_length.get() > kMaxUnfragmentedLength) {
-    // Hosts share the source address, so the ID of a packet that may be fragmented is a port of its
-    // block.
-    ip.identification.set(convert_byte_order(lookup.translated_port) ^
-                          (ip.identification.get() & (lookup.vm.block_size - 1)));
-  }
-  finish_forwarding(ip);
-  const FlowKey& key = lookup.key;
-  return update_checksum(buffer, key.protocol, key.local_address, lookup.translated_address,
-                         BPF_F_PSEUDO_HDR) &&
-         update_checksum(buffer, key.protocol, key.local_port, lookup.translated_port);
-}
-
-/// Reads the options of an inbound SYN-ACK. Returns false if an MSS option is not the first option,
-/// where every common stack puts it and clamp_segment_size looks for it.
-bool read_handshake_options(__sk_buff& buffer, uint8_t& window_scale) {
-  const auto* packet = find_header<PacketHeaders>(buffer, kInnerPacketOffset);
-  if (packet == nullptr || !packet->is_tcp() || (packet->tcp.flags & kTcpSyn) == 0) {
-    return true;
-  }
-  TcpHeaderCopy header{};
-  const uint64_t header_length = make_opaque(packet->tcp.get_header_length());
-  if (header_length < sizeof(TcpHeader) ||
-      call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kInnerPacketOffset + sizeof(Ipv4Header),
-                                           &header, header_length) != 0) {
-    return false;
-  }
-  bool is_supported = true;
-  window_scale = parse_syn_options(header, header_length, [&](uint32_t value_offset) {
-    is_supported &= value_offset == sizeof(TcpHeader) + 2;
-  });
-  return is_supported;
-}
-
-bool clamp_segment_size(__sk_buff& buffer, uint16_t max_segment_size) {
-  struct Handshake {
-    PacketHeaders headers;
-    uint8_t option_kind;
-    uint8_t option_length;
-    BigEndian<uint16_t> option_value;
-  };
-  auto* packet = find_header<Handshake>(buffer, kEthernetHeaderSize);
-  if (packet == nullptr || !packet->headers.is_tcp() ||
-      (packet->headers.tcp.flags & kTcpSyn) == 0 ||
-      packet->headers.tcp.get_header_length() == sizeof(TcpHeader) ||
-      packet->option_kind != kTcpOptionMaxSegmentSize || packet->option_length != 4 ||
-      packet->option_value.get() <= max_segment_size) {
-    return true;
-  }
-  const uint16_t old_value = packet->option_value.raw;
-  packet->option_value.set(max_segment_size);
-  return update_checksum(buffer, IpProtocol::Tcp, old_value, convert_byte_order(max_segment_size));
+bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {
+  return (address.raw != 0 &&
+          settings.border_cache[get_border_cache_index(address)].raw == address.raw) ||
+         find_element(borders, address.raw) != nullptr;
 }
 
 int deliver_packet(const VmInterface& vm) {
@@ -167,21 +89,18 @@ int handle_vm_frame(__sk_buff& buffer) {
   if (packet == nullptr) {
     return kContinue;
   }
-  FlowLookup lookup{};
-  lookup.key = {packet->ip.source.raw,
-                packet->ip.destination.raw,
-                packet->udp.source_port.raw,
-                packet->udp.destination_port.raw,
-                buffer.ifindex,
-                packet->ip.protocol};
+  FlowLookup lookup{.tick = read_tick()};
+  lookup.key = {packet->ip.source.raw, packet->ip.destination.raw, packet->udp.source_port.raw,
+                packet->udp.destination_port.raw, packet->ip.protocol};
   lookup.hash = hash_flow(lookup.key, *settings);
   const TunnelRoute& route = settings->routes[lookup.hash.tag >> 31U];
   const uint32_t length = packet->ip.total_length.get();
   if (!can_encapsulate(packet->ip, get_wire_size(buffer, kEthernetHeaderSize, packet->ip), route) ||
-      !match_flow<Direction::Outbound>(buffer, lookup)) {
+      !read_handshake_options<Direction::Outbound>(buffer, lookup) ||
+      (!match_flow<Direction::Outbound>(buffer, lookup) && !open_flow(buffer, *settings, lookup))) {
     return pass_to_daemon(buffer);
   }
-  if (!rewrite_packet<Direction::Outbound>(buffer, lookup) ||
+  if (!rewrite_packet<Direction::Outbound>(buffer, lookup, settings->max_segment_size) ||
       !encapsulate(buffer, length, settings->underlay_address, route, lookup.hash.bucket_index,
                    tunnel::make_data_header(settings->host_id, lookup.lease_id))) {
     return kDrop;
@@ -227,31 +146,26 @@ BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
   const TunnelHeaders* outer =
       find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
   if (outer == nullptr || outer->data.get_host_id() != settings->host_id ||
-      find_element(borders, outer->ip.source.raw) == nullptr) {
+      !is_border(*settings, outer->ip.source)) {
     return kContinue;
   }
   const PacketHeaders* packet = find_plain_packet(buffer, kInnerPacketOffset);
   if (packet == nullptr) {
     return kContinue;
   }
-  FlowLookup lookup{};
-  lookup.key = {packet->ip.destination.raw,
-                packet->ip.source.raw,
-                packet->udp.destination_port.raw,
-                packet->udp.source_port.raw,
-                0,
-                packet->ip.protocol};
+  FlowLookup lookup{.tick = read_tick()};
+  lookup.key = {packet->ip.destination.raw, packet->ip.source.raw, packet->udp.destination_port.raw,
+                packet->udp.source_port.raw, packet->ip.protocol};
   lookup.hash = hash_flow(lookup.key, *settings);
   lookup.wire_size = get_wire_size(buffer, kInnerPacketOffset, packet->ip);
   lookup.lease_id = outer->data.get_lease_id();
   const uint32_t length = packet->ip.total_length.get();
-  if (!read_handshake_options(buffer, lookup.window_scale) ||
+  if (!read_handshake_options<Direction::Inbound>(buffer, lookup) ||
       !match_flow<Direction::Inbound>(buffer, lookup)) {
     return kContinue;
   }
-  if (!decapsulate(buffer) || !clamp_segment_size(buffer, settings->max_segment_size) ||
-      !rewrite_packet<Direction::Inbound>(buffer, lookup) ||
-      !set_ethernet_addresses(buffer, lookup.vm.ethernet)) {
+  if (!rewrite_packet<Direction::Inbound>(buffer, lookup, settings->max_segment_size) ||
+      !decapsulate(buffer) || !set_ethernet_addresses(buffer, lookup.vm.ethernet)) {
     return kDrop;
   }
   count_packet(&Counters::inbound, length);

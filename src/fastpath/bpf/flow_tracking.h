@@ -26,12 +26,17 @@ namespace blocknat::fastpath {
 using nat::Direction;
 using nat::FlowState;
 
+template <Direction PacketDirection>
+constexpr uint32_t kPacketOffset =
+    PacketDirection == Direction::Outbound ? kEthernetHeaderSize : kInnerPacketOffset;
+
 /// A packet that is being matched against the cache.
 struct FlowLookup {
   FlowKey key;
   FlowHash hash;
   uint32_t wire_size;
-  /// Of a SYN-ACK.
+  uint32_t tick;
+  /// Of a SYN or SYN-ACK.
   uint8_t window_scale;
   /// Input for an inbound packet, output for an outbound packet.
   uint64_t lease_id;
@@ -48,12 +53,24 @@ bool matches_key(const FlowEntry& entry, const FlowKey& key) {
                                                 : entry.has_public_key(key);
 }
 
-/// The result must be checked again under its lock.
+struct Candidate {
+  FlowEntry* entry;
+  uint32_t entry_index;
+  uint32_t* reference;
+};
+
+/// VMs of different tenants may have the same address, so their interfaces tell their keys apart.
+inline bool has_interface(const FlowEntry& entry, uint32_t interface_index) {
+  const VmPort* port = find_element(vm_ports, entry.vm_port_index);
+  return port != nullptr && port->interface.interface_index == interface_index;
+}
+
+/// Without a match, `entry` is null. A flow must be checked again under its lock.
 template <Direction PacketDirection>
-FlowEntry* find_candidate(const FlowKey& key, FlowHash hash) {
-  const FlowBucket* bucket = find_element(flow_buckets, hash.bucket_index);
+Candidate find_candidate(FlowBucket* bucket, const FlowKey& key, FlowHash hash,
+                         uint32_t interface_index) {
   if (bucket == nullptr) {
-    return nullptr;
+    return {};
   }
 #pragma nounroll
   for (uint64_t index = 0; index < kBucketSize; ++index) {
@@ -61,20 +78,21 @@ FlowEntry* find_candidate(const FlowKey& key, FlowHash hash) {
     FlowEntry* entry = hash.matches_reference(reference)
                            ? find_element(flow_entries, reference & kEntryIndexMask)
                            : nullptr;
-    if (entry != nullptr && matches_key<PacketDirection>(*entry, key)) {
-      return entry;
+    if (entry != nullptr && matches_key<PacketDirection>(*entry, key) &&
+        (PacketDirection == Direction::Inbound || has_interface(*entry, interface_index))) {
+      return {entry, reference & kEntryIndexMask, &bucket->references[index]};
     }
   }
-  return nullptr;
+  return {};
 }
 
-inline bool lock_entry(FlowEntry& entry, IpProtocol protocol) {
-  // A lock is held for tens of nanoseconds, unless its holder is a daemon that was paused.
+/// Returns false if `lock` does not get the value `unlocked_value` soon.
+inline bool acquire_lock(uint32_t& lock, uint32_t unlocked_value) {
+  // A lock is held for less than a microsecond, unless its holder is a daemon that was paused.
   constexpr int kMaxAttempts = 64;
-  const auto unlocked_value = static_cast<uint32_t>(protocol);
 #pragma nounroll
   for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-    const uint32_t value = __sync_val_compare_and_swap(&entry.lock, unlocked_value, kFlowLocked);
+    const uint32_t value = __sync_val_compare_and_swap(&lock, unlocked_value, kFlowLocked);
     if (value != kFlowLocked) {
       return value == unlocked_value;
     }
@@ -82,17 +100,22 @@ inline bool lock_entry(FlowEntry& entry, IpProtocol protocol) {
   return false;
 }
 
-/// Tells the daemon to take the flow back. That is not urgent, so the daemon is not woken.
-inline bool report_closure(const FlowEntry& entry) {
-  const ClosureUpcall upcall{entry.public_address, entry.remote_address, entry.public_port,
-                             entry.remote_port};
-  return call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof upcall,
-                                              uint64_t{BPF_RB_NO_WAKEUP}) == 0;
+inline void release_lock(uint32_t& lock, uint32_t unlocked_value) {
+  __atomic_exchange_n(&lock, unlocked_value, __ATOMIC_SEQ_CST);
+}
+
+inline bool send_closure_upcall(uint32_t entry_index, uint64_t flags) {
+  const ClosureUpcall upcall{entry_index};
+  return call_helper<BPF_FUNC_ringbuf_output>(&upcalls, &upcall, sizeof upcall, flags) == 0;
+}
+
+inline TcpSegment read_segment(const PacketHeaders& packet) {
+  return read_tcp_segment(packet.tcp, packet.ip.total_length.get() - sizeof(Ipv4Header));
 }
 
 /// Changes `entry` only if the segment is to be forwarded.
-inline bool track_segment(FlowEntry& entry, Direction direction, const TcpSegment& segment,
-                          uint8_t window_scale) {
+inline bool track_segment(FlowEntry& entry, uint32_t entry_index, Direction direction,
+                          const TcpSegment& segment, uint8_t window_scale) {
   if (entry.progress.state == FlowState::Established &&
       (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) {
     const bool is_outbound = direction == Direction::Outbound;
@@ -106,7 +129,8 @@ inline bool track_segment(FlowEntry& entry, Direction direction, const TcpSegmen
   nat::FlowProgress progress = entry.progress;
   const nat::TcpVerdict verdict =
       nat::advance_tcp_state(progress, direction, segment, window_scale);
-  if (verdict == nat::TcpVerdict::Close && report_closure(entry)) {
+  // Taking a closed flow back is not urgent, so the daemon is not woken.
+  if (verdict == nat::TcpVerdict::Close && send_closure_upcall(entry_index, BPF_RB_NO_WAKEUP)) {
     progress.state = FlowState::Closed;
   } else if (verdict != nat::TcpVerdict::Forward) {
     return false;
@@ -118,33 +142,27 @@ inline bool track_segment(FlowEntry& entry, Direction direction, const TcpSegmen
 /// Records the packet in `entry`, unless the flow has ended or the packet does not belong to it.
 template <Direction PacketDirection>
 bool track_packet(const __sk_buff& buffer, const FlowLookup& lookup, const IdleTimeouts& timeouts,
-                  FlowEntry& entry) {
+                  FlowEntry& entry, uint32_t entry_index) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   const bool is_tcp = lookup.key.protocol == IpProtocol::Tcp;
-  const auto tick =
-      static_cast<uint32_t>(call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift);
   const int32_t tcp_timeout = nat::has_established_timeout(entry.progress.state)
                                   ? timeouts.tcp_established
                                   : timeouts.tcp_transitory;
   if (entry.progress.state == FlowState::Closed ||
-      static_cast<int32_t>(tick - entry.last_activity_tick) >=
+      static_cast<int32_t>(lookup.tick - entry.last_activity_tick) >=
           (is_tcp ? tcp_timeout : timeouts.udp)) {
     return false;
   }
   if (is_tcp) {
-    const auto* packet =
-        find_header<PacketHeaders>(buffer, kIsOutbound ? kEthernetHeaderSize : kInnerPacketOffset);
-    if (packet == nullptr ||
-        !track_segment(
-            entry, PacketDirection,
-            read_tcp_segment(packet->tcp, packet->ip.total_length.get() - sizeof(Ipv4Header)),
-            lookup.window_scale)) {
+    const auto* packet = find_header<PacketHeaders>(buffer, kPacketOffset<PacketDirection>);
+    if (packet == nullptr || !track_segment(entry, entry_index, PacketDirection,
+                                            read_segment(*packet), lookup.window_scale)) {
       return false;
     }
   } else if (!kIsOutbound) {
     entry.progress.state = FlowState::Established;
   }
-  entry.last_activity_tick = tick;
+  entry.last_activity_tick = lookup.tick;
   return true;
 }
 
@@ -155,27 +173,37 @@ inline bool is_from_vm(const __sk_buff& buffer, const VmInterface& vm) {
          ethernet->is_reverse_of(vm.ethernet);
 }
 
+template <Direction PacketDirection>
+void copy_translation(const FlowEntry& entry, const VmPort& port, FlowLookup& lookup) {
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  lookup.lease_id = entry.lease_id;
+  lookup.translated_address = (kIsOutbound ? entry.public_address : entry.private_address).raw;
+  lookup.translated_port = (kIsOutbound ? entry.public_port : entry.private_port).raw;
+  lookup.vm = port.interface;
+}
+
 /// Returns true, and fills in the outputs, if the packet belongs to an installed flow (S5).
 template <Direction PacketDirection>
 bool match_flow(const __sk_buff& buffer, FlowLookup& lookup) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
-  FlowEntry* entry = find_candidate<PacketDirection>(lookup.key, lookup.hash);
-  if (entry == nullptr || !lock_entry(*entry, lookup.key.protocol)) {
+  const auto protocol = static_cast<uint32_t>(lookup.key.protocol);
+  const auto [entry, entry_index, reference] =
+      find_candidate<PacketDirection>(find_element(flow_buckets, lookup.hash.bucket_index),
+                                      lookup.key, lookup.hash, buffer.ifindex);
+  if (entry == nullptr || !acquire_lock(entry->lock, protocol)) {
     return false;
   }
   const VmPort* port = find_element(vm_ports, entry->vm_port_index);
-  const bool is_match = port != nullptr && matches_key<PacketDirection>(*entry, lookup.key) &&
-                        (kIsOutbound ? is_from_vm(buffer, port->interface)
-                                     : entry->lease_id == lookup.lease_id &&
-                                           lookup.wire_size <= port->interface.max_packet_size) &&
-                        track_packet<PacketDirection>(buffer, lookup, port->timeouts, *entry);
+  const bool is_match =
+      port != nullptr && matches_key<PacketDirection>(*entry, lookup.key) &&
+      (kIsOutbound ? is_from_vm(buffer, port->interface)
+                   : entry->lease_id == lookup.lease_id &&
+                         lookup.wire_size <= port->interface.max_packet_size) &&
+      track_packet<PacketDirection>(buffer, lookup, port->timeouts, *entry, entry_index);
   if (is_match) {
-    lookup.lease_id = entry->lease_id;
-    lookup.translated_address = (kIsOutbound ? entry->public_address : entry->private_address).raw;
-    lookup.translated_port = (kIsOutbound ? entry->public_port : entry->private_port).raw;
-    lookup.vm = port->interface;
+    copy_translation<PacketDirection>(*entry, *port, lookup);
   }
-  __atomic_exchange_n(&entry->lock, static_cast<uint32_t>(lookup.key.protocol), __ATOMIC_SEQ_CST);
+  release_lock(entry->lock, protocol);
   return is_match;
 }
 

@@ -24,7 +24,12 @@ struct PacketHeaders {
   };
 
   bool is_tcp() const { return ip.protocol == IpProtocol::Tcp; }
+  bool is_syn_with_options() const {
+    return is_tcp() && (tcp.flags & kTcpSyn) != 0 && tcp.get_header_length() > sizeof(TcpHeader);
+  }
 };
+
+inline constexpr uint32_t kMinPacketSize = sizeof(Ipv4Header) + sizeof(UdpHeader);
 
 /// Returns the `size` bytes at `offset`, or null if they are not in the buffer's linear part. Any
 /// helper that changes the buffer invalidates the result.
@@ -63,13 +68,12 @@ inline bool is_plain_header(const Ipv4Header& ip) {
 /// Returns the packet at `offset` if it is well-formed TCP or UDP that needs no special treatment:
 /// no options, no fragmentation, no expiring TTL and no UDP segmentation offload.
 inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset) {
-  constexpr uint32_t kMinSize = sizeof(Ipv4Header) + sizeof(UdpHeader);
-  auto* packet = find_header<PacketHeaders>(buffer, offset, kMinSize);
+  auto* packet = find_header<PacketHeaders>(buffer, offset, kMinPacketSize);
   if (packet == nullptr || !is_plain_header(packet->ip) || packet->ip.ttl <= 1) {
     return nullptr;
   }
   const uint32_t total_length = packet->ip.total_length.get();
-  if (total_length < kMinSize || offset + total_length > buffer.len) {
+  if (total_length < kMinPacketSize || offset + total_length > buffer.len) {
     return nullptr;
   }
   if (packet->ip.protocol == IpProtocol::Udp) {
@@ -86,28 +90,50 @@ inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset
   return is_valid ? packet : nullptr;
 }
 
+/// Returns the checksum field of the TCP or UDP packet at `offset`, or null.
+inline uint16_t* find_transport_checksum(const __sk_buff& buffer, uint32_t offset, bool is_tcp) {
+  constexpr uint32_t kTcpOffset = __builtin_offsetof(PacketHeaders, tcp.checksum);
+  constexpr uint32_t kUdpOffset = __builtin_offsetof(PacketHeaders, udp.checksum);
+  return find_header<uint16_t>(buffer, offset + (is_tcp ? kTcpOffset : kUdpOffset));
+}
+
+/// Returns true if the checksum field of the packet at `offset` has the value that it would have if
+/// it were left to a device.
+inline bool has_pseudo_header_sum(const __sk_buff& buffer, uint32_t offset) {
+  const auto* ip = find_header<Ipv4Header>(buffer, offset);
+  const uint16_t* checksum =
+      ip != nullptr ? find_transport_checksum(buffer, offset, ip->protocol == IpProtocol::Tcp)
+                    : nullptr;
+  return checksum != nullptr && *checksum == sum_pseudo_header(*ip);
+}
+
+/// Returns true if any checksum of the frame is left to a device.
+inline bool has_pending_checksum(__sk_buff& buffer) {
+  // A program cannot read the offload state, but this helper changes nothing while a checksum is
+  // partial.
+  constexpr uint32_t kOffset = kEthernetHeaderSize + __builtin_offsetof(Ipv4Header, checksum);
+  auto* field = find_header<uint16_t>(buffer, kOffset);
+  if (field == nullptr) {
+    return false;
+  }
+  const uint16_t old_value = *field;
+  call_helper<BPF_FUNC_l4_csum_replace>(&buffer, kOffset, uint64_t{0}, uint64_t{1},
+                                        sizeof old_value);
+  field = find_header<uint16_t>(buffer, kOffset);
+  if (field == nullptr || *field == old_value) {
+    return true;
+  }
+  *field = old_value;
+  return false;
+}
+
 /// Returns true if a checksum inside the UDP payload, as of the sender's own tunnel, is left to a
 /// device. Only the daemon's port reports where that checksum is. After encapsulation, neither a
 /// peer's UDP socket nor a NIC that parses headers would find it.
 inline bool has_inner_partial_checksum(__sk_buff& buffer) {
-  constexpr uint32_t kHeaderSize = sizeof(Ipv4Header) + sizeof(UdpHeader);
-  auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
-  if (packet == nullptr || packet->ip.protocol != IpProtocol::Udp ||
-      packet->udp.checksum == sum_pseudo_header(packet->ip)) {
-    return false;
-  }
-  // A program cannot read the offload state, but this helper changes nothing while a checksum is
-  // partial.
-  const uint16_t ip_checksum = packet->ip.checksum;
-  call_helper<BPF_FUNC_l4_csum_replace>(
-      &buffer, kEthernetHeaderSize + __builtin_offsetof(Ipv4Header, checksum), uint64_t{0},
-      uint64_t{1}, sizeof ip_checksum);
-  packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kHeaderSize);
-  if (packet == nullptr || packet->ip.checksum == ip_checksum) {
-    return true;
-  }
-  packet->ip.checksum = ip_checksum;
-  return false;
+  const auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize);
+  return ip != nullptr && ip->protocol == IpProtocol::Udp &&
+         !has_pseudo_header_sum(buffer, kEthernetHeaderSize) && has_pending_checksum(buffer);
 }
 
 /// Returns the size on the wire of the plain packet at `offset`, or of its largest segment.
@@ -199,11 +225,11 @@ inline void count_packet(TrafficCount Counters::* direction, uint32_t length) {
   }
 }
 
-/// Decrements the TTL, and recomputes the checksum over every change to the header.
-inline void finish_forwarding(Ipv4Header& ip) {
+/// Decrements the TTL, and updates the checksum for that and for other changes worth `delta`.
+inline void finish_forwarding(Ipv4Header& ip, uint64_t delta = 0) {
   --ip.ttl;
-  ip.checksum = 0;
-  ip.checksum = ~sum_header(ip);
+  ip.checksum = apply_checksum_delta(
+      ip.checksum, delta + get_checksum_delta(convert_byte_order(uint16_t{0x100}), 0));
 }
 
 }  // namespace blocknat::fastpath

@@ -57,5 +57,8 @@ inline int redirect_packet(uint32_t interface_index, uint64_t flags = 0) {
   static_assert(true)
 // NOLINTEND(bugprone-macro-parentheses,misc-definitions-in-headers)
 
-/// Introduces a tc program. Everything that it calls is inlined.
+/// Introduces a function that is called, and that the verifier checks once, apart from its callers.
+#define BLOCKNAT_BPF_FUNCTION extern "C" [[gnu::noinline]]
+
+/// Introduces a tc program. Every other function that it calls is inlined.
 #define BLOCKNAT_TC_PROGRAM extern "C" [[gnu::section("tc")]]

@@ -1,40 +1,19 @@
-#include "agent/nat/types/offload.h"
 #include "tests/agent/nat/translator_fixture.h"
 
 namespace blocknat::nat {
 namespace {
 
-class FakeOffload : public FlowOffload {
- public:
-  bool install_flow(const OffloadedFlow& flow) override {
-    return flows.emplace(flow.public_endpoint, flow.activity).second;
-  }
-  FlowActivity read_flow(const OffloadedFlow& flow) override {
-    return flows.at(flow.public_endpoint);
-  }
-  FlowActivity remove_flow(const OffloadedFlow& flow) override {
-    const FlowActivity activity = read_flow(flow);
-    flows.erase(flow.public_endpoint);
-    return activity;
-  }
-
-  std::map<Endpoint, FlowActivity> flows;
-};
-
 class HandoverTest : public TranslatorTest {
  protected:
   HandoverTest() { grant_blocks(1); }
 
-  void replace_translator(FlowOffload* inherited_offload = nullptr) {
+  void replace_translator() {
     const std::string snapshot = translator->export_state(current_time);
     ++options.seed;
     translator = std::make_unique<Translator>(options, sink, current_time);
-    translator->set_offload(inherited_offload, current_time);
     const Status status = translator->import_state(snapshot, current_time);
     ASSERT_TRUE(status) << status.error().message;
   }
-
-  FakeOffload offload;
 };
 
 TEST_F(HandoverTest, KeepsFlowsHoldsAndPendingPackets) {
@@ -77,34 +56,6 @@ TEST_F(HandoverTest, RejectsAMalformedSnapshot) {
   for (const char* snapshot : {"", "\xff\xff", "\x08\x02"}) {
     EXPECT_FALSE(Translator(options, sink, current_time).import_state(snapshot, current_time));
   }
-}
-
-TEST_F(HandoverTest, OffloadedActivityKeepsAFlowAliveAcrossAHandover) {
-  translator->set_offload(&offload, current_time);
-  Connection connection = open_connection({vm});
-  replace_translator(&offload);
-  advance_time(7000s);
-  FlowActivity& activity = offload.flows.at(connection.public_endpoint);
-  connection.server_sequence += 500'000'000;
-  activity.progress.remote_tcp.end = activity.progress.vm_tcp.acknowledgment =
-      connection.server_sequence;
-  activity.last_activity_time = current_time;
-  advance_time(7000s);
-  close_connection(connection);
-  EXPECT_TRUE(offload.flows.empty());
-}
-
-TEST_F(HandoverTest, EndedFlowsLeaveTheOffload) {
-  translator->set_offload(&offload, current_time);
-  const Endpoint endpoint = *send_datagram(vm, 1);
-  ASSERT_TRUE(send_inbound(make_udp_packet(kServer, endpoint)));
-  EXPECT_EQ(offload.flows.size(), 1U);
-  advance_time(121s);
-  EXPECT_TRUE(offload.flows.empty());
-  open_connection({vm});
-  EXPECT_EQ(offload.flows.size(), 1U);
-  remove_vm(vm);
-  EXPECT_TRUE(offload.flows.empty());
 }
 
 }  // namespace

@@ -35,7 +35,8 @@ TEST(PagedMapTest, AgreesWithAMapWhileItGrows) {
       }
     }
     for (std::uint32_t page_index = 0; page_index < table.get_page_count(); ++page_index) {
-      table.erase_in_page(page_index, [](std::uint32_t count) { return count == 1; });
+      table.erase_in_page(page_index,
+                          [](std::uint64_t /*key*/, std::uint32_t count) { return count == 1; });
     }
     std::erase_if(expected_counts, [](const auto& entry) { return entry.second == 1; });
     std::map<std::uint64_t, std::uint32_t> counts;

@@ -93,6 +93,29 @@ def test_connection_continues_while_both_daemons_are_paused(start_cluster, attac
     assert pair[1].recv(1) == b""
 
 
+def test_kernel_opens_connections_on_reserved_ports(start_cluster):
+    cluster = start_cluster("--underlay-mtu=1500")
+    UdpFlow(cluster)
+    server = TcpServer(cluster)
+
+    def open_pair_in_kernel():
+        # The agent adopts the kernel's flows before it handles this packet.
+        def count_opened_flows():
+            cluster.run_in("vm-0", "ping", "-c1", SERVER_ADDRESS)
+            return cluster.get_metric("host-0", "blocknat_fast_path_opened_flows_total")
+
+        initial_count = count_opened_flows()
+        [pair] = server.open_pairs("vm-0")
+        pairs.append(pair)
+        return count_opened_flows() > initial_count
+
+    pairs = []
+    wait_until(open_pair_in_kernel)
+
+    assert all(end.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) <= 1408 for end in pairs[-1])
+    assert_bulk_transfer_is_intact(pairs[-1])
+
+
 def test_bridge_port_sends_each_packet_once(start_cluster):
     cluster = start_cluster()
     move_vm_to_bridge(cluster)

@@ -16,6 +16,11 @@ struct FlowKey {
   std::uint64_t ports_and_protocol = 0;
 
   bool operator==(const FlowKey&) const = default;
+  IpProtocol get_protocol() const { return static_cast<IpProtocol>(ports_and_protocol >> 32); }
+  Endpoint get_remote() const {
+    return {Ipv4Address(static_cast<std::uint32_t>(addresses)),
+            static_cast<std::uint16_t>(ports_and_protocol)};
+  }
 };
 
 // Endpoints are passed by reference: a copy is one 8-byte load, which stalls when the address and

@@ -45,12 +45,12 @@ class PagedMap {
     erase_entry(page, find_entry(key) - page.data());
   }
 
-  /// Erases the entries of one page whose values satisfy `should_erase`.
+  /// Erases the entries of one page that satisfy `should_erase(key, value)`.
   template <typename Predicate>
   void erase_in_page(std::uint32_t page_index, Predicate should_erase) {
     Page& page = pages_.get_page(page_index);
     for (std::size_t position = 0; position < kEntriesPerPage; ++position) {
-      while (!page[position].is_empty() && should_erase(page[position].value)) {
+      while (!page[position].is_empty() && should_erase(page[position].key, page[position].value)) {
         erase_entry(page, position);
       }
     }

@@ -35,8 +35,9 @@ struct FlowProgress {
   TcpPeerState vm_tcp;
   TcpPeerState remote_tcp;
   FlowState state;
-  uint8_t reset_directions;
-  bool has_window_scale;
+  uint8_t reset_directions : 2;
+  bool has_window_scale : 1;
+  uint16_t syn_digest;
 };
 
 }  // namespace blocknat::nat
