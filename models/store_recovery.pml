@@ -28,6 +28,9 @@
 #ifndef FAULT_EPOCHS
 #define FAULT_EPOCHS 3 /* The highest epoch that is proposed while faults occur: 2 or 3. */
 #endif
+#ifndef MIN_REVEAL_EPOCH
+#define MIN_REVEAL_EPOCH 1 /* 2 shortens the search for a counterexample that needs it. */
+#endif
 #define EPOCHS 7
 
 #define BIT(index) (1 << (index))
@@ -306,7 +309,7 @@ init {
   bool is_border_ahead, is_entry_lost, has_progressed;
   atomic {
 #ifndef CHECK_PROGRESS
-    select(reveal_epoch : 1 .. FAULT_EPOCHS - 1);
+    select(reveal_epoch : MIN_REVEAL_EPOCH .. FAULT_EPOCHS - 1);
 #endif
     for (index : 0 .. CONTROLLERS - 1) { run controller(index) }
     for (index : 0 .. BORDERS - 1) { run border(index) }

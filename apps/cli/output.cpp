@@ -40,6 +40,20 @@ std::string format_value(const json::value& value) {
   return fmt::format("{}", fmt::join(parts, ","));
 }
 
+std::string align_cells(std::string_view cells, const std::vector<std::size_t>& widths) {
+  std::string output;
+  for (; !cells.empty(); output += '\n') {
+    std::size_t padding = 0;
+    for (const std::size_t width : widths) {
+      const std::string_view cell = cells.substr(0, cells.find('\n'));
+      output.append(padding, ' ').append(cell);
+      padding = width + 2 - cell.size();
+      cells.remove_prefix(cell.size() + 1);
+    }
+  }
+  return output;
+}
+
 }  // namespace
 
 std::string format_field(const json::value& root, std::string_view pointer) {
@@ -51,41 +65,42 @@ std::string format_field(const json::value& root, std::string_view pointer) {
   return text.empty() ? "-" : text;
 }
 
-Table::Table(std::vector<Column> columns) : columns_(std::move(columns)) {
-  for (const Column& column : columns_) {
-    cells_.append(column.header).push_back('\n');
-    widths_.push_back(column.header.size());
-  }
-}
-
-void Table::add_rows(const json::array& rows) {
+TableRows format_rows(const json::array& rows, const std::vector<Column>& columns) {
+  TableRows formatted{.widths = std::vector<std::size_t>(columns.size())};
   for (const json::value& row : rows) {
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      const std::string cell = format_field(row, columns_[index].pointer);
-      cells_.append(cell).push_back('\n');
-      widths_[index] = std::max(widths_[index], cell.size());
+    for (std::size_t index = 0; index < columns.size(); ++index) {
+      const std::string cell = format_field(row, columns[index].pointer);
+      formatted.cells.append(cell).push_back('\n');
+      formatted.widths[index] = std::max(formatted.widths[index], cell.size());
     }
+  }
+  return formatted;
+}
+
+void print_table_rows(std::span<const TableRows> parts, const std::vector<Column>& columns) {
+  std::string headers;
+  std::vector<std::size_t> widths;
+  for (const Column& column : columns) {
+    headers.append(column.header).push_back('\n');
+    widths.push_back(column.header.size());
+  }
+  for (const TableRows& part : parts) {
+    std::ranges::transform(widths, part.widths, widths.begin(), std::ranges::max);
+  }
+  write_output(align_cells(headers, widths));
+  for (const TableRows& part : parts) {
+    write_output(align_cells(part.cells, widths));
   }
 }
 
-void Table::print_rows() const {
-  std::string output;
-  for (std::string_view remaining = cells_; !remaining.empty(); output += '\n') {
-    std::size_t padding = 0;
-    for (const std::size_t width : widths_) {
-      const std::string_view cell = remaining.substr(0, remaining.find('\n'));
-      output.append(padding, ' ').append(cell);
-      padding = width + 2 - cell.size();
-      remaining.remove_prefix(cell.size() + 1);
-    }
+void write_output(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size()) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
   }
-  fmt::print("{}", output);
 }
 
 void print_table(const json::value& rows, const std::vector<Column>& columns) {
-  Table table(columns);
-  table.add_rows(rows.as_array());
-  table.print_rows();
+  print_table_rows({{format_rows(rows.as_array(), columns)}}, columns);
 }
 
 void print_document(const json::value& value, std::string_view output_format) {

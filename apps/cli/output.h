@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,18 +18,21 @@ struct Column {
 /// Returns "-" for a missing, null or empty value.
 std::string format_field(const boost::json::value& root, std::string_view pointer);
 
-/// Aligned columns, built one page at a time so that a long list is never held as JSON.
-class Table {
- public:
-  explicit Table(std::vector<Column> columns);
-  void add_rows(const boost::json::array& rows);
-  void print_rows() const;
-
- private:
-  std::vector<Column> columns_;
-  std::vector<std::size_t> widths_;
-  std::string cells_;  ///< In row order, each ended by a newline.
+/// Some rows of a table. A long list is formatted one page at a time, and is never held as JSON.
+struct TableRows {
+  /// In row order, each ended by a newline.
+  std::string cells;
+  /// The longest cell of each column.
+  std::vector<std::size_t> widths;
 };
+
+TableRows format_rows(const boost::json::array& rows, const std::vector<Column>& columns);
+
+/// Prints the headers and all of `parts` as aligned columns.
+void print_table_rows(std::span<const TableRows> parts, const std::vector<Column>& columns);
+
+/// Writes `text` to standard output without copying it. Throws std::system_error on failure.
+void write_output(std::string_view text);
 
 /// Prints the array `rows` as aligned columns.
 void print_table(const boost::json::value& rows, const std::vector<Column>& columns);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 #include <string>
 
 #include "api/client/api_client.h"
@@ -17,10 +16,5 @@ Result<std::string> parse_collection(const std::string& kind);
 
 /// Returns the API path of one resource, or of the collection if `name` is empty.
 std::string make_resource_path(std::string_view collection, std::string_view name);
-
-/// Passes the items of each page to `visit_page`, in order, on another thread.
-Status fetch_pages(api::ApiClient& client, const std::string& collection,
-                   std::map<std::string, std::string> parameters,
-                   const std::function<void(boost::json::array&)>& visit_page);
 
 }  // namespace blocknat::cli

@@ -118,8 +118,9 @@ def measure_vm_creation(client: ApiClient, rate: int, duration_seconds: int) -> 
             "interface": f"udp:127.0.0.1:{link.getsockname()[1]}/{index}"})
         # The border drops a packet to an unleased public port, so the simulator never sees it.
         link.sendto(build_link_record(index, gateway["addresses"][0]), (host["underlay"].split(":")[0], LINK_PORT))
+        deadline = time.monotonic() + 5
         while not client.send_request("GET", f"/v1/flows?vm=probe-{index}")["flows"]:
-            if time.monotonic() > start_time + 5:
+            if time.monotonic() > deadline:
                 return float("inf")
             time.sleep(0.001)
         return time.monotonic() - start_time

@@ -88,9 +88,9 @@ void append_value(const json::value& value, std::size_t indentation, std::string
 
 }  // namespace
 
-std::string format_yaml(const json::value& value) {
+std::string format_yaml(const json::value& value, std::size_t indentation) {
   std::string output;
-  append_value(value, 0, output);
+  append_value(value, indentation, output);
   return output;
 }
 

@@ -28,7 +28,7 @@ def test_every_later_epoch_contains_a_revealed_entry(macros, tmp_path):
     "FAULT_EPOCHS=2 WEAK_ONE_ROUND",
     "FAULT_EPOCHS=2 WEAK_UNCONFIRMED_PROMISE",
     "FAULT_EPOCHS=2 WEAK_UNCONFIRMED_REPORT",
-    "FAULT_EPOCHS=3 EMPTY_BORDERS=0 WEAK_VOLATILE_PROMISE",
+    "FAULT_EPOCHS=3 EMPTY_BORDERS=0 MIN_REVEAL_EPOCH=2 WEAK_VOLATILE_PROMISE",
     "FAULT_EPOCHS=3 EMPTY_BORDERS=0 WEAK_JOIN_ANY_SEED",
 ])
 def test_weakened_rule_loses_a_revealed_entry(macros, tmp_path):

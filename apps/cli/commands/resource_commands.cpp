@@ -2,6 +2,7 @@
 
 #include "apps/cli/command.h"
 #include "apps/cli/output.h"
+#include "apps/cli/paged_list.h"
 #include "apps/cli/resource_collections.h"
 
 namespace blocknat::cli {
@@ -59,30 +60,13 @@ const std::vector<Column>& get_columns(const std::string& collection) {
   return kColumns.at(collection);
 }
 
-Status print_list(api::ApiClient& client, const std::string& collection, const ReadOptions& read,
-                  std::string_view output_format) {
-  if (output_format == "table") {
-    Table table(get_columns(collection));
-    BLOCKNAT_RETURN_IF_ERROR(
-        fetch_pages(client, collection, read.filters, std::bind_front(&Table::add_rows, &table)));
-    table.print_rows();
-    return {};
-  }
-  json::value document;
-  json::array& items = document.emplace_object()[collection].emplace_array();
-  const auto append_items = [&items](json::array& page) {
-    std::move(page.begin(), page.end(), std::back_inserter(items));
-  };
-  BLOCKNAT_RETURN_IF_ERROR(fetch_pages(client, collection, read.filters, append_items));
-  print_document(document, output_format);
-  return {};
-}
-
 Status print_resources(api::ApiClient& client, const ReadOptions& read,
                        std::string_view output_format) {
   BLOCKNAT_ASSIGN_OR_RETURN(collection, parse_collection(read.kind));
   if (read.name.empty() && collection != "settings") {
-    return print_list(client, collection, read, output_format);
+    const ListRequest request{collection, read.filters};
+    return output_format == "table" ? print_list_table(client, request, get_columns(collection))
+                                    : print_list_document(client, request, output_format);
   }
   BLOCKNAT_ASSIGN_OR_RETURN(document, client.get(make_resource_path(collection, read.name)));
   if (output_format == "table") {

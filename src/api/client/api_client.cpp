@@ -22,6 +22,18 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kInitialPingTimeout = 300ms;
 constexpr Duration kOnlyServerPingTimeout = 5s;
 
+Result<ApiResponse> decode_response(const HttpResponse& response) {
+  if (response.content_type == "application/octet-stream") {
+    return ApiResponse{.status = response.status, .body = json::string(response.body)};
+  }
+  auto body = config::parse_json(response.body);
+  if (!body) {
+    return make_error("the server answered with HTTP status {}: {}", response.status,
+                      config::quote_input(response.body));
+  }
+  return ApiResponse{.status = response.status, .body = std::move(*body)};
+}
+
 }  // namespace
 
 class ApiClient::Transport {
@@ -34,7 +46,7 @@ class ApiClient::Transport {
     }
   }
 
-  Result<ApiResponse> send_with_failover(const HttpRequest& request, Duration wait) {
+  Result<HttpResponse> send_with_failover(const HttpRequest& request, Duration wait) {
     const Duration ping_timeout =
         servers_.size() == 1 ? kOnlyServerPingTimeout : kInitialPingTimeout;
     auto response = try_each_server(request, wait, ping_timeout);
@@ -50,8 +62,8 @@ class ApiClient::Transport {
 
  private:
   /// Prefers the answer of a controller that has a leader to a stale answer, and that to a 503.
-  Result<ApiResponse> try_each_server(const HttpRequest& request, Duration wait,
-                                      Duration ping_timeout) {
+  Result<HttpResponse> try_each_server(const HttpRequest& request, Duration wait,
+                                       Duration ping_timeout) {
     std::vector<std::string> failures;
     std::optional<HttpResponse> fallback;
     for (std::size_t attempt = 0; attempt < servers_.size(); ++attempt) {
@@ -63,7 +75,7 @@ class ApiClient::Transport {
       } else if (response->status != kServiceUnavailable &&
                  !response->headers.contains(kStaleHeader)) {
         liveness_expiry_time_ = get_monotonic_time() + kRetryInterval;
-        return decode_response(*response);
+        return response;
       } else if (!fallback || fallback->status == kServiceUnavailable) {
         fallback = std::move(*response);
       }
@@ -74,7 +86,7 @@ class ApiClient::Transport {
       if (fallback->status != kServiceUnavailable && options_.report_stale_response) {
         options_.report_stale_response(fallback->headers.at(kStaleHeader));
       }
-      return decode_response(*fallback);
+      return std::move(*fallback);
     }
     return make_error("the control plane is down or unreachable: {}", fmt::join(failures, "; "));
   }
@@ -96,18 +108,6 @@ class ApiClient::Transport {
     });
     loop_.run();
     return std::move(*result);
-  }
-
-  static Result<ApiResponse> decode_response(const HttpResponse& response) {
-    if (response.content_type == "application/octet-stream") {
-      return ApiResponse{.status = response.status, .body = json::string(response.body)};
-    }
-    auto body = config::parse_json(response.body);
-    if (!body) {
-      return make_error("the server answered with HTTP status {}: {}", response.status,
-                        config::quote_input(response.body));
-    }
-    return ApiResponse{.status = response.status, .body = std::move(*body)};
   }
 
   Options options_;
@@ -164,11 +164,21 @@ Result<ApiClient> ApiClient::create(const ClientContext& context, const Options&
 
 Result<ApiResponse> ApiClient::send_request(std::string_view method, const std::string& target,
                                             const std::string& body, Duration wait) {
-  return transport_->send_with_failover({.method = std::string(method),
-                                         .target = target,
-                                         .headers = {{"content-type", "application/json"}},
-                                         .body = body},
-                                        wait);
+  return transport_
+      ->send_with_failover({.method = std::string(method),
+                            .target = target,
+                            .headers = {{"content-type", "application/json"}},
+                            .body = body},
+                           wait)
+      .and_then(decode_response);
+}
+
+Result<EncodedPage> ApiClient::get_page(const std::string& target) {
+  BLOCKNAT_ASSIGN_OR_RETURN(response, transport_->send_with_failover({.target = target}, {}));
+  if (response.status / 100 != 2) {
+    return tl::make_unexpected(take_body(decode_response(response)).error());
+  }
+  return EncodedPage{std::move(response.body), std::move(response.headers[kNextPageHeader])};
 }
 
 Result<json::value> ApiClient::apply(const proto::ApplyRequest& request, Duration wait) {

@@ -20,6 +20,13 @@ struct ApiResponse {
   boost::json::value body;
 };
 
+/// One page of a list, as JSON text.
+struct EncodedPage {
+  std::string body;
+  /// Empty on the last page.
+  std::string next_page_token;
+};
+
 /// Returns the body of a successful response, or the server's error message.
 Result<boost::json::value> take_body(Result<ApiResponse> response);
 
@@ -59,6 +66,7 @@ class ApiClient {
   Result<boost::json::value> post(const std::string& target, const std::string& body = {}) {
     return take_body(send_request("POST", target, body));
   }
+  Result<EncodedPage> get_page(const std::string& target);
 
   /// Submits the declarations, deletions and `prune` flag of `request`, confirmed in advance.
   /// With a nonzero `wait`, also waits that long for the affected nodes; see "synchronized" in

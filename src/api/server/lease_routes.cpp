@@ -19,23 +19,48 @@ json::value encode_name(const auto* resource) {
 }
 
 /// A valid name needs no escaping.
-std::string quote_name(const auto* resource) {
-  return resource == nullptr ? "null" : '"' + resource->name() + '"';
+void append_name(const auto* resource, fmt::memory_buffer& output) {
+  if (resource == nullptr) {
+    output.append(std::string_view("null"));
+  } else {
+    fmt::format_to(fmt::appender(output), FMT_COMPILE("\"{}\""), resource->name());
+  }
 }
 
-/// Returns JSON text. A full listing has 500,000 of these, so no document is built.
-std::string encode_lease(const ResourceSet& resources, const AddressBlocks& address,
-                         std::size_t block_index) {
-  const Block& block = address.blocks[block_index];
-  const std::uint16_t first_port = address.get_key(block_index).first_port;
-  return fmt::format(
-      FMT_COMPILE(R"({{"id":{},"address":"{}","first_port":{},"last_port":{},)"
-                  R"("state":"{}","gateway":{},"host":{}}})"),
-      block.lease_id.get_value(), to_string(address.address), first_port,
-      first_port + address.block_size - 1, to_string(block.state),
-      quote_name(resources.get_gateways().find_by_uid(address.gateway_id.get_value())),
-      quote_name(resources.get_hosts().find_by_uid(block.host_id.get_value())));
-}
+/// Encodes the leases of one address as JSON text. A full listing has 500,000 leases, so no
+/// document is built.
+class LeaseEncoder {
+ public:
+  LeaseEncoder(const ResourceSet& resources, const AddressBlocks& address)
+      : resources_(resources),
+        address_(address),
+        address_text_(to_string(address.address)),
+        gateway_(resources.get_gateways().find_by_uid(address.gateway_id.get_value())) {}
+
+  /// The result is valid until the next call.
+  std::string_view encode_lease(std::size_t block_index) {
+    const Block& block = address_.blocks[block_index];
+    const std::uint16_t first_port = address_.get_key(block_index).first_port;
+    buffer_.clear();
+    fmt::format_to(fmt::appender(buffer_),
+                   FMT_COMPILE(R"({{"id":{},"address":"{}","first_port":{},"last_port":{},)"
+                               R"("state":"{}","gateway":)"),
+                   block.lease_id.get_value(), address_text_, first_port,
+                   first_port + address_.block_size - 1, to_string(block.state));
+    append_name(gateway_, buffer_);
+    buffer_.append(std::string_view(R"(,"host":)"));
+    append_name(resources_.get_hosts().find_by_uid(block.host_id.get_value()), buffer_);
+    buffer_.push_back('}');
+    return {buffer_.data(), buffer_.size()};
+  }
+
+ private:
+  const ResourceSet& resources_;
+  const AddressBlocks& address_;
+  std::string address_text_;
+  const proto::Gateway* gateway_;
+  fmt::memory_buffer buffer_;
+};
 
 std::vector<const AddressBlocks*> select_addresses(const ApiContext& context,
                                                    const Request& request,
@@ -61,13 +86,14 @@ void fill_page(const ApiContext& context, const Request& request, Page& page) {
   const BlockKey previous_key = BlockKey::from_integer(
       request.get_text("page_token").empty() ? 0 : request.get_integer("page_token", 0));
   for (const AddressBlocks* address : select_addresses(context, request, previous_key.address)) {
+    LeaseEncoder encoder(context.get_resources(), *address);
     for (std::size_t index = 0; index < address->blocks.size(); ++index) {
       const Block& block = address->blocks[index];
       const BlockKey key = address->get_key(index);
       const bool is_selected = block.state != BlockState::Free && key > previous_key &&
                                (host == nullptr || block.host_id == HostId(host->uid()));
-      if (is_selected && !page.add_item(encode_lease(context.get_resources(), *address, index),
-                                        std::to_string(key.to_integer()))) {
+      if (is_selected &&
+          !page.add_item(encoder.encode_lease(index), fmt::format_int(key.to_integer()).c_str())) {
         return;
       }
     }
@@ -78,7 +104,7 @@ void list_leases(const ApiContext& context, const Request& request, const Respon
   context.require_caught_up();
   Page page(request);
   fill_page(context, request, page);
-  respond(page.make_response("leases"));
+  respond(std::move(page).make_response("leases"));
 }
 
 void get_lease(const ApiContext& context, const Request& request, const Responder& respond) {
@@ -87,8 +113,8 @@ void get_lease(const ApiContext& context, const Request& request, const Responde
   for (const auto& [address, blocks] : context.get_leases().get_addresses()) {
     const auto block = std::ranges::find(blocks.blocks, lease_id, &Block::lease_id);
     if (lease_id.is_valid() && block != blocks.blocks.end() && block->state != BlockState::Free) {
-      respond(
-          {.body = encode_lease(context.get_resources(), blocks, block - blocks.blocks.begin())});
+      respond({.body = std::string(LeaseEncoder(context.get_resources(), blocks)
+                                       .encode_lease(block - blocks.blocks.begin()))});
       return;
     }
   }
@@ -126,7 +152,7 @@ void get_block_map(const ApiContext& context, const Request& request, const Resp
       break;
     }
   }
-  respond(page.make_response("addresses"));
+  respond(std::move(page).make_response("addresses"));
 }
 
 }  // namespace

@@ -14,25 +14,29 @@ class Page {
       : Page(request.get_integer("limit", kDefaultLimit, kMaxLimit)) {}
 
   /// Adds JSON text, after which `page_token` resumes the list. Returns false if the page is full.
-  bool add_item(std::string_view encoded_item, std::string page_token) {
+  /// `page_token` is a resource name or a number.
+  bool add_item(std::string_view encoded_item, std::string_view page_token) {
     has_more_items_ = item_count_ == limit_;
     if (!has_more_items_) {
       encoded_items_.append(item_count_++ == 0 ? "" : ",").append(encoded_item);
-      page_token_ = std::move(page_token);
+      page_token_ = page_token;
     }
     return !has_more_items_;
   }
 
-  bool add_item(const boost::json::object& item, std::string page_token) {
-    return add_item(boost::json::serialize(item), std::move(page_token));
+  bool add_item(const boost::json::object& item, std::string_view page_token) {
+    return add_item(boost::json::serialize(item), page_token);
   }
 
-  HttpResponse make_response(std::string_view list_key) const {
-    const std::string token_member =
-        has_more_items_ ? R"(,"next_page_token":)" +
-                              boost::json::serialize(boost::json::string_view(page_token_))
-                        : "";
-    return {.body = fmt::format("{{\"{}\":[{}]{}}}\n", list_key, encoded_items_, token_member)};
+  HttpResponse make_response(std::string_view list_key) && {
+    HttpResponse response{.body = std::move(encoded_items_)};
+    response.body.insert(0, fmt::format(R"({{"{}":[)", list_key)).push_back(']');
+    if (has_more_items_) {
+      response.headers[kNextPageHeader] = page_token_;
+      response.body += fmt::format(R"(,"next_page_token":"{}")", page_token_);
+    }
+    response.body += "}\n";
+    return response;
   }
 
  private:

@@ -58,7 +58,7 @@ HttpResponse list_resources(ApiContext& context, const Request& request,
       break;
     }
   }
-  return page.make_response(collection);
+  return std::move(page).make_response(collection);
 }
 
 /// A node whose certificate has `node_role` may read the resource with its own name.

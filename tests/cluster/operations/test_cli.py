@@ -23,6 +23,24 @@ def test_output_of_get_can_be_applied(shared_cluster, output_format):
         assert shared_cluster.run_cli("apply", "-f", "-", input=text).stdout.startswith("0 created, 0 updated")
 
 
+def test_list_of_several_pages_is_one_document_or_table(cluster):
+    names = [f"paged-{index:04}{'-long' * (index == 4000)}" for index in range(4001)]
+    cluster.run_cli("apply", "-f", "-", input=json.dumps({
+        "gateways": [{"name": name, "tenant": "paged", "addresses": []} for name in names]}))
+
+    def get_output(tenant, output_format):
+        return cluster.run_cli("get", "gateways", "--tenant", tenant, "-o", output_format).stdout
+
+    for tenant, expected_names in ("paged", names), ("absent", []):
+        text = get_output(tenant, "json")
+        document = json.loads(text)
+        assert [gateway["name"] for gateway in document["gateways"]] == expected_names
+        assert text == json.dumps(document, indent=2) + "\n"
+        assert yaml.load(get_output(tenant, "yaml"), yaml.CSafeLoader) == document
+        header, *rows = get_output(tenant, "table").splitlines()
+        assert [row[:header.index("TENANT")].strip() for row in rows] == expected_names
+
+
 def test_server_side_error_names_the_line(shared_cluster, tmp_path):
     path = tmp_path / "vms.yaml"
     path.write_text("vms:\n  - {name: a, gateway: shop, host: host-0, address: 10.0.0.8}\n"

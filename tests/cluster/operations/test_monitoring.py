@@ -1,5 +1,6 @@
 """The alert rules and the dashboard, checked with promtool and a real Prometheus."""
 
+import concurrent.futures
 import json
 import re
 import socket
@@ -84,3 +85,25 @@ def test_rules_and_dashboard_work_on_a_live_cluster(cluster, run_query):
     for name in ("BlocknatFloorReduced", "BlocknatPoolExhausted"):
         wait_until(lambda: is_alert_firing(name), timeout=30, description=name)
     assert not run_query('ALERTS{tenant="acme"}')
+
+
+def wait_for_condition(cluster, name, expected_value):
+    wait_until(lambda: max(cluster.get_metric(f"controller-{index}", "blocknat_cluster_condition", condition=name)
+                           for index in (0, 1)) == expected_value, timeout=30, description=f"{name}={expected_value}")
+
+
+def test_brake_and_stalled_watermark_are_exported_while_they_last(cluster):
+    cluster.run_cli("dev", "kill", "controller-2")
+    cluster.run_cli("apply", "-f", "-", input="settings: {host_timeout: 3s}")
+    for condition, prefix in ("RevocationBrake", "host"), ("WatermarkStalled", "border"):
+        node_names = [name for name in cluster.get_nodes() if name.startswith(prefix)]
+        for name in node_names:
+            cluster.run_cli("dev", "pause", name)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            change = executor.submit(cluster.run_cli, "apply", "-f", "-",
+                                     input=f"gateways: [{{name: {prefix}, addresses: []}}]")
+            wait_for_condition(cluster, condition, 1)
+            for name in node_names:
+                cluster.run_cli("dev", "resume", name)
+            change.result()
+        wait_for_condition(cluster, condition, 0)
