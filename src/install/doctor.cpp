@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <set>
+#include <thread>
+
 #include "api/client/api_client.h"
 #include "base/default_ports.h"
 #include "config/json_reader.h"
@@ -18,6 +21,8 @@ namespace blocknat::install {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kHostProgressTimeout = 4s;
+constexpr Duration kHostPollInterval = 250ms;
 constexpr Duration kMaxClockOffset = 5s;
 constexpr std::int64_t kMillisecondsPerDay = to_milliseconds(24h);
 constexpr std::int64_t kMinRemainingDays = 30;
@@ -188,16 +193,55 @@ Ipv4Address get_own_address(const NodeConfig& config, const std::string& name) {
                                             : config.underlay.value_or(Endpoint{}).address;
 }
 
-Result<std::string> check_readiness(const boost::json::value& status) {
+/// Returns the applied sequence of each host that is not in sync, by name.
+Result<std::set<std::pair<std::string, std::uint64_t>>> list_syncing_hosts(api::ApiClient& client) {
+  std::set<std::pair<std::string, std::uint64_t>> hosts;
+  std::string page_token;
+  do {
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        page, client.get_page(api::make_target("/v1/hosts", {{"page_token", page_token}})));
+    BLOCKNAT_ASSIGN_OR_RETURN(document, config::parse_json(page.body));
+    for (const boost::json::value& host : document.at("hosts").as_array()) {
+      if (!host.at_pointer("/status/in_sync").as_bool()) {
+        hosts.emplace(host.at("name").as_string(),
+                      host.at_pointer("/status/applied_sequence").to_number<std::uint64_t>());
+      }
+    }
+    page_token = page.next_page_token;
+  } while (!page_token.empty());
+  return hosts;
+}
+
+/// Every grant leaves its host out of sync for a moment, so only a lack of progress is an error.
+Status check_host_progress(api::ApiClient& client) {
+  BLOCKNAT_ASSIGN_OR_RETURN(stalled_hosts, list_syncing_hosts(client));
+  const MonotonicTime deadline = get_monotonic_time() + kHostProgressTimeout;
+  while (!stalled_hosts.empty()) {
+    if (get_monotonic_time() >= deadline) {
+      return make_error("{} host(s) stay out of sync; see `blocknat describe host {}`",
+                        stalled_hosts.size(), stalled_hosts.begin()->first);
+    }
+    std::this_thread::sleep_for(kHostPollInterval);
+    BLOCKNAT_ASSIGN_OR_RETURN(syncing_hosts, list_syncing_hosts(client));
+    std::erase_if(stalled_hosts, [&](const auto& host) { return !syncing_hosts.contains(host); });
+  }
+  return {};
+}
+
+Result<std::string> check_readiness(api::ApiClient& client, const boost::json::value& status) {
   const auto get_count = [&](std::string_view pointer) {
     return status.at_pointer(pointer).to_number<std::uint64_t>();
   };
   std::string summary = fmt::format("{} of {} borders and {} of {} hosts are in sync",
                                     get_count("/borders/in_sync"), get_count("/borders/total"),
                                     get_count("/hosts/in_sync"), get_count("/hosts/total"));
-  if (!status.at("ready").as_bool()) {
+  if (status.at("ready").as_bool()) {
+    return summary;
+  }
+  if (!status.at("healthy").as_bool()) {
     return make_error("not ready; {}; see `blocknat status`", summary);
   }
+  BLOCKNAT_RETURN_IF_ERROR(check_host_progress(client));
   return summary;
 }
 
@@ -229,11 +273,12 @@ void examine_cluster(const api::ClientContext& context, std::vector<Finding>& fi
   for (const Endpoint server : context.servers) {
     examiner.examine_controller(*tls, server);
   }
+  Result<api::ApiClient> client = api::ApiClient::create(context, {.retry_timeout = 0s});
   const Result<boost::json::value> status =
-      api::ApiClient::create(context, {.retry_timeout = 0s}).and_then([](api::ApiClient client) {
-        return client.get("/v1/status");
-      });
-  examiner.add_finding("status", status.and_then(check_readiness));
+      client.and_then([](api::ApiClient& created) { return created.get("/v1/status"); });
+  examiner.add_finding("status", status.and_then([&](const boost::json::value& document) {
+    return check_readiness(*client, document);
+  }));
   if (status) {
     for (const boost::json::value& alert : status->at("alerts").as_array()) {
       examiner.add_finding(fmt::format("alert {}", alert.at("name").as_string().c_str()),

@@ -1,5 +1,6 @@
 """Packages, enrollment, certificates, controller replacement and backups, outside the checkout."""
 
+import concurrent.futures
 import contextlib
 import subprocess
 
@@ -64,6 +65,16 @@ def test_doctor_names_what_is_wrong(deployed):
     output = host.run_cli("doctor", *host.layout, expected_error="checks failed")
     for advice in f"cannot connect to {deployed.controllers[1].address}", "chmod 600", "systemctl status", " MiB ":
         assert advice in output
+
+
+def test_doctor_accepts_a_host_that_is_applying_changes(deployed):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        changes = executor.submit(lambda: [
+            deployed.apply({"gateways": [{"name": "shop", "tenant": "acme", "addresses": ["203.0.113.1"],
+                                          "min_ports_per_vm": 64 * block_count}]}) for block_count in range(2, 30)])
+        while not changes.done():
+            deployed.admin.run_cli("doctor", *deployed.admin.layout)
+        changes.result()
 
 
 def test_configuration_with_byte_order_mark_and_crlf_is_read(deployed):
