@@ -12,6 +12,8 @@ namespace blocknat::border {
 namespace {
 
 constexpr Duration kTickInterval = std::min(link::kHelloInterval, Forwarder::kTimeoutInterval);
+/// Reading a backlog before the flush makes bundles grow with the load.
+constexpr int kMaxReadsPerBundledBatch = 16;
 
 Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options,
                                                     std::uint16_t port) {
@@ -59,7 +61,7 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
   pthread_setname_np(pthread_self(), "border-worker");
   MonotonicTime next_tick_time;
   while (!stop_token.stop_requested()) {
-    const bool has_backlog = forward_batch(next_tick_time);
+    const bool has_backlog = forward_batch(next_tick_time, batch_interval > 0s ? kMaxReadsPerBundledBatch : 1);
     if (batch_time_ >= next_tick_time) {
       next_tick_time = batch_time_ + kTickInterval;
       if (is_primary) {
@@ -77,7 +79,7 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
   }
 }
 
-bool Worker::forward_batch(MonotonicTime deadline) {
+bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
   std::array<pollfd, 2> descriptors{{{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
                                      {.fd = uplink_->get_descriptor(), .events = POLLIN}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - batch_time_);
@@ -88,8 +90,16 @@ bool Worker::forward_batch(MonotonicTime deadline) {
         DropReason::Stall, tunnel_socket_->discard_queued() + uplink_->discard_queued());
     return false;
   }
+  bool has_backlog = receive_packets(descriptors[0].revents != 0, descriptors[1].revents != 0);
+  for (int read_count = 1; has_backlog && read_count < max_read_count; ++read_count) {
+    has_backlog = receive_packets(/*reads_tunnel=*/true, /*reads_uplink=*/true);
+  }
+  return has_backlog;
+}
+
+bool Worker::receive_packets(bool reads_tunnel, bool reads_uplink) {
   bool has_backlog = false;
-  if (descriptors[0].revents != 0) {
+  if (reads_tunnel) {
     offload_expander_.expand_datagrams(tunnel_socket_->receive_datagrams(),
                                        [this](std::span<const Datagram> datagrams) {
                                          for (const Datagram& datagram : datagrams) {
@@ -98,7 +108,7 @@ bool Worker::forward_batch(MonotonicTime deadline) {
                                        });
     has_backlog = tunnel_socket_->has_backlog();
   }
-  if (descriptors[1].revents != 0) {
+  if (reads_uplink) {
     has_backlog |= uplink_->receive_packets(forwarder_, batch_time_);
   }
   return has_backlog;

@@ -35,7 +35,8 @@ class Worker {
 
   void run_loop(const std::stop_token& stop_token, bool is_primary, Duration batch_interval);
   /// Waits for packets until `deadline` and forwards one batch. Returns whether more may be queued.
-  bool forward_batch(MonotonicTime deadline);
+  bool forward_batch(MonotonicTime deadline, int max_read_count);
+  bool receive_packets(bool reads_tunnel, bool reads_uplink);
 
   std::unique_ptr<StallGuard> guard_;
   std::unique_ptr<DatagramSocket> tunnel_socket_;

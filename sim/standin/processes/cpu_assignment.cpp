@@ -67,8 +67,9 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
   const std::size_t full_agent_count =
       (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;
   const std::size_t forwarding_count = available.size() - layout.internet_workers.size();
+  // With hundreds of agent processes, nearly every packet costs a wake-up.
   const std::size_t max_agent_cpu_count =
-      forwarding_count * (layout.has_small_bundles() ? 7 : 5) / 9;
+      forwarding_count * (layout.agents.size() > 200 ? 7 : 6) / 9;
   distribute_processes(layout.agents,
                        take_cpus(available, std::min(full_agent_count, max_agent_cpu_count)));
   distribute_processes(layout.internet_workers,

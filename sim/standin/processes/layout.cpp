@@ -59,16 +59,19 @@ std::vector<NodeSpec> make_nodes(NodeKind kind, std::string_view prefix, std::ui
   return nodes;
 }
 
-std::uint32_t choose_worker_count(const Plan& plan, const Layout& layout,
-                                  double unbundled_rate_per_worker) {
-  constexpr double kBundledRatePerWorker = 320'000;
+/// Returns how many workers can exchange the scenario's traffic with `peer_count` processes.
+std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
+  constexpr double kConnectionRatePerWorker = 380'000;
+  constexpr double kDatagramRatePerWorker = 140'000;
+  constexpr double kUnbundledDatagramsPerConnection = 6;
+  constexpr double kMaxDatagramRatePerPeer = 3'500;
   double rate = 0;
   for (const TrafficClass& traffic_class : plan.scenario.classes) {
     rate += traffic_class.rate;
   }
-  const double count = std::ceil(
-      rate / (layout.has_small_bundles() ? unbundled_rate_per_worker : kBundledRatePerWorker));
-  return std::max(1.0, std::min<double>(count, std::thread::hardware_concurrency() / 4.0));
+  const double datagram_rate = std::min(rate * kUnbundledDatagramsPerConnection, static_cast<double>(peer_count) * kMaxDatagramRatePerPeer);
+  const double count = std::ceil(rate / kConnectionRatePerWorker + datagram_rate / kDatagramRatePerWorker);
+  return std::max(1.0, std::min<double>(count, std::thread::hardware_concurrency() / 5.0));
 }
 
 void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, Layout& layout) {
@@ -80,9 +83,9 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
       nodes[index].address = get_address(group, index);
     }
   };
-  const auto make_workers = [&](AddressGroup group, std::uint32_t count, double unbundled_rate) {
+  const auto make_workers = [&](AddressGroup group, std::uint32_t count, std::size_t peer_count) {
     std::vector<WorkerSpec> workers(count != 0 ? count
-                                               : choose_worker_count(plan, layout, unbundled_rate));
+                                               : choose_worker_count(plan, peer_count));
     for (std::size_t index = 0; index < workers.size(); ++index) {
       workers[index].endpoint = {get_address(group, index), kLinkPort};
     }
@@ -92,9 +95,9 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
   assign_nodes(layout.controllers, AddressGroup::Controller);
   assign_nodes(layout.borders, AddressGroup::Border);
   assign_nodes(layout.agents, AddressGroup::Host);
-  layout.vm_workers = make_workers(AddressGroup::VmWorker, settings.vm_worker_count, 21'000);
+  layout.vm_workers = make_workers(AddressGroup::VmWorker, settings.vm_worker_count, layout.agents.size());
   layout.internet_workers =
-      make_workers(AddressGroup::Router, settings.internet_worker_count, 110'000);
+      make_workers(AddressGroup::Router, settings.internet_worker_count, layout.borders.size());
   // One worker per agent process makes the largest bundles, if the processes divide evenly.
   const std::size_t worker_count = layout.vm_workers.size();
   const std::size_t process_count = (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;

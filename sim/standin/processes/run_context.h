@@ -72,9 +72,6 @@ struct Layout {
   /// The addresses that this machine's rack switch provides.
   std::vector<Ipv4Address> local_rack_addresses;
 
-  /// With many agent processes nearly every packet needs its own datagram, which costs far more.
-  bool has_small_bundles() const { return agents.size() > 64; }
-
   /// Returns the process of the controller, border or host with this `index`.
   const launcher::NodeSpec& get_node(FaultTarget kind, std::uint32_t index) const {
     if (kind == FaultTarget::Host) {
