@@ -39,7 +39,7 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& overr
   return environment;
 }
 
-/// Runs between fork and exec, where only async-signal-safe calls are allowed.
+/// Runs between vfork and exec, in the parent's memory, so it makes only system calls.
 bool prepare_child(const ChildProcess::Options& options, pid_t parent_pid) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
@@ -67,6 +67,24 @@ bool prepare_child(const ChildProcess::Options& options, pid_t parent_pid) {
   return ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) == 0;
 }
 
+/// Returns the child's PID, or -1. The child writes errno to `error_descriptor` if it cannot exec.
+/// fork would stall every thread of a large parent, and posix_spawn has no parent death signal.
+pid_t spawn_child(const ChildProcess::Options& options, char* const* arguments,
+                  char* const* environment, int error_descriptor) {
+  const pid_t parent_pid = ::getpid();
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t child_pid = ::vfork();
+  if (child_pid == 0) {
+    if (prepare_child(options, parent_pid)) {
+      ::execvpe(arguments[0], arguments, environment);
+    }
+    std::ignore = ::write(error_descriptor, &errno, sizeof(errno));
+    ::_exit(127);
+  }
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  return child_pid;
+}
+
 }  // namespace
 
 Result<ChildProcess> ChildProcess::start(const Options& options) {
@@ -83,19 +101,11 @@ Result<ChildProcess> ChildProcess::start(const Options& options) {
   const FileDescriptor error_reader(pipe_ends[0]);
   FileDescriptor error_writer(pipe_ends[1]);
 
-  const pid_t parent_pid = ::getpid();
   ChildProcess child;
   child.has_process_group_ = options.new_process_group;
-  child.pid_ = ::fork();
+  child.pid_ = spawn_child(options, arguments.data(), environment.data(), error_writer.get());
   if (child.pid_ < 0) {
     return make_system_error("cannot start {}", program);
-  }
-  if (child.pid_ == 0) {
-    if (prepare_child(options, parent_pid)) {
-      ::execvpe(arguments[0], arguments.data(), environment.data());
-    }
-    std::ignore = ::write(error_writer.get(), &errno, sizeof(errno));
-    ::_exit(127);
   }
   error_writer.reset();
 

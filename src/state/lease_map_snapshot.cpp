@@ -77,6 +77,7 @@ Status LeaseMap::import_host_blocks(const proto::HostBlocksSnapshot& snapshot,
   if (block_count != 0) {
     host_blocks_[host_id].reserve(block_count + block_count / 8);
   }
+  prefetch_blocks(snapshot.block_keys());
   std::uint64_t previous_lease_id = 0;
   for (int index = 0; index < block_count; ++index) {
     const BlockKey key = BlockKey::from_integer(snapshot.block_keys(index));

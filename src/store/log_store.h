@@ -75,7 +75,8 @@ struct ReadResult {
   /// must be revoked once in that epoch or a later one (S4).
   std::uint64_t forced_epoch = 0;
   LogHead head;
-  /// Present if entries after the requested sequence were trimmed. `entries` then follow it.
+  /// Present if entries after the requested sequence were trimmed, and possibly if that sequence
+  /// is 0. `entries` then follow it.
   std::optional<Checkpoint> checkpoint;
   /// Consecutive entries. They may end before `head`; read again for the rest.
   std::vector<std::string> entries;

@@ -182,7 +182,7 @@ Result<ReadResult> read_log(const EtcdClient& client, std::uint64_t after_sequen
   const std::int64_t revision = response.header().revision();
 
   ReadResult result{.epoch = client.epoch, .forced_epoch = forced_epoch, .head = head};
-  if (after_sequence < trimmed_sequence) {
+  if (after_sequence < trimmed_sequence || (after_sequence == 0 && checkpoint_id.sequence != 0)) {
     BLOCKNAT_ASSIGN_OR_RETURN(checkpoint, read_checkpoint(client, revision, checkpoint_id));
     after_sequence = checkpoint.sequence;
     result.checkpoint = std::move(checkpoint);
