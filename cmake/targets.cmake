@@ -56,3 +56,11 @@ function(blocknat_add_benchmark name)
   target_link_libraries(${name}_benchmark PRIVATE blocknat_base benchmark::benchmark_main ${argument_DEPENDS})
   add_dependencies(benchmarks ${name}_benchmark)
 endfunction()
+
+# Replaces malloc in a program, unless the sanitizers do.
+function(blocknat_link_jemalloc program)
+  if(NOT BLOCKNAT_SANITIZE)
+    find_library(JEMALLOC_LIBRARY jemalloc REQUIRED)
+    target_link_libraries(${program} PRIVATE ${JEMALLOC_LIBRARY})
+  endif()
+endfunction()

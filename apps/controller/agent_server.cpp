@@ -15,9 +15,9 @@ constexpr int kShardIndexShift = 56;
 /// A peer or border session moves one TLS record per iteration, so iterations must be short.
 constexpr std::size_t kMaxEventsPerIteration = 24;
 /// Reports that nobody waits for wake the controller's loop at most this often.
-constexpr Duration kDeliveryInterval = 5ms;
-constexpr std::int64_t kSessionsPerPauseMillisecond = 80;
-constexpr Duration kMaxPause = 5ms;
+constexpr Duration kDeliveryInterval = 10ms;
+constexpr std::int64_t kSessionsPerPauseMillisecond = 50;
+constexpr Duration kMaxPause = 8ms;
 /// Longer than the commit of an urgent request.
 constexpr Duration kUnpausedPeriod = 10ms;
 /// An agent reports at least once a second.

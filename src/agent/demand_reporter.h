@@ -40,6 +40,8 @@ class DemandReporter {
   /// Returns true if a gateway that has not denied this host has an unsatisfied demand.
   bool has_grantable_demand() const;
   bool has_urgent_demand() const;
+  /// Returns whether other hosts may be waiting for the blocks that this one releases.
+  bool has_constrained_pool() const { return !constrained_gateways_.empty(); }
 
   const GrantLatencies& get_grant_latencies() const { return grant_latencies_; }
 

@@ -55,6 +55,7 @@ void HostAgent::handle_update(const proto::AgentUpdate& update, MonotonicTime cu
     return;
   }
   session_.record_update(update, current_time);
+  report_spacing_ = std::min<Duration>(update.report_spacing_ms() * 1ms, kHeartbeatInterval);
   const std::optional<HostViewChanges> changes = view_.apply_update(update);
   if (!changes) {
     // A delta from a state that was lost: only a report makes the controller send the rest.
@@ -255,13 +256,11 @@ void HostAgent::answer_queries(const proto::AgentUpdate& update, MonotonicTime c
 }
 
 void HostAgent::collect_translator_changes(MonotonicTime current_time) {
-  if (!translator_.has_control_update()) {
+  if (!translator_.has_control_update() && !leases_.has_new_release()) {
     return;
   }
   const bool has_new_release = leases_.collect_releases();
-  if (demands_.collect_demands(current_time) || has_new_release) {
-    report_interval_ = 0s;
-  }
+  has_unreported_request_ |= demands_.collect_demands(current_time) || has_new_release;
 }
 
 bool HostAgent::has_request(MonotonicTime current_time) const {
@@ -270,9 +269,17 @@ bool HostAgent::has_request(MonotonicTime current_time) const {
 }
 
 Duration HostAgent::get_report_interval(MonotonicTime current_time) const {
+  const bool is_urgent = !is_registered() || demands_.has_urgent_demand();
+  const Duration spacing = is_urgent || demands_.has_constrained_pool() ? 0s : report_spacing_;
+  // A controller answers a repeat at once, which keeps the session from timing out.
+  const Duration retry_interval = session_.has_unanswered_request()
+                                      ? kSlowRetryInterval
+                                      : std::max(spacing, kSlowRetryInterval);
+  if (has_unreported_request_) {
+    return std::min(spacing, retry_interval);
+  }
   if (has_request(current_time)) {
-    return !is_registered() || demands_.has_urgent_demand() ? kRequestRetryInterval
-                                                            : kSlowRetryInterval;
+    return is_urgent ? kRequestRetryInterval : retry_interval;
   }
   const bool awaits_first_state = view_.get_revision() == Revision{};
   // The heartbeat precedes the longest interval, so an idle host wakes up once per heartbeat.
@@ -300,6 +307,7 @@ void HostAgent::send_report(MonotonicTime current_time) {
     report.set_statistics(summarize_usage(*this, current_time).SerializeAsString());
   }
   last_report_time_ = current_time;
+  has_unreported_request_ = false;
   report_interval_ = get_report_interval(current_time);
   session_.record_report(has_request(current_time), current_time);
   ++counters_.sent_reports;

@@ -137,6 +137,9 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   std::vector<proto::AgentQueryResult> query_results_;
   /// The time from the last report to the next. Zero requests a report without delay.
   Duration report_interval_{};
+  /// See AgentUpdate.report_spacing_ms.
+  Duration report_spacing_{};
+  bool has_unreported_request_ = false;
   MonotonicTime last_report_time_ = MonotonicTime::min();
   MonotonicTime next_heartbeat_time_;
   MonotonicTime next_statistics_time_;

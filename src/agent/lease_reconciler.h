@@ -38,6 +38,7 @@ class LeaseReconciler {
   bool collect_releases();
   /// Sets `released_leases` of `report`.
   void fill_report(proto::AgentReport& report) const;
+  bool has_new_release() const { return has_new_release_; }
   bool has_unconfirmed_releases() const { return !released_ids_.empty(); }
 
   /// Returns null if the lease is unknown, withdrawn or released.

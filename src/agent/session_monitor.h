@@ -37,6 +37,7 @@ class SessionMonitor {
   MonotonicTime get_next_deadline() const;
 
   bool is_open() const { return is_open_; }
+  bool has_unanswered_request() const { return has_request_ && unanswered_since_; }
   bool is_control_plane_reachable() const { return is_reachable_; }
 
  private:

@@ -36,6 +36,34 @@ TEST_F(ReconciliationTest, RepeatsDemandUntilGrantedAndThenSendsWaitingPacket) {
   EXPECT_TRUE(send_reply(tunneled_packets.front()));
 }
 
+TEST_F(ReconciliationTest, SpacesDemandAheadOfNeedButNotUrgentDemand) {
+  committed.set_report_spacing_ms(750);
+  start_with_lease();
+  const auto advance_until_report = [this] {
+    const MonotonicTime start_time = current_time;
+    for (const std::size_t count = reports.size(); reports.size() == count;) {
+      advance_time(1ms);
+    }
+    return current_time - start_time;
+  };
+  std::uint16_t port = 4000;
+  for (; port < 4050; ++port) {
+    ASSERT_TRUE(send_request(port));
+    advance_time(50ms);
+  }
+  advance_until_report();
+  ASSERT_EQ(reports.back().demands_size(), 1);
+  EXPECT_FALSE(reports.back().demands(0).urgent());
+  EXPECT_EQ(advance_until_report(), 750ms);
+
+  for (; port < 4058; ++port) {
+    ASSERT_TRUE(send_request(port));
+  }
+
+  EXPECT_EQ(advance_until_report(), 1ms);
+  EXPECT_TRUE(reports.back().demands(0).urgent());
+}
+
 TEST_F(ReconciliationTest, ReleasesWithdrawnLeaseOnlyAfterItsHolds) {
   start_with_lease();
   ASSERT_TRUE(send_request(4000));

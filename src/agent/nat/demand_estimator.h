@@ -32,7 +32,7 @@ class DecayingCounter {
 enum class Horizon {
   /// 0.25 to 0.5 s of connections. It reacts within the first milliseconds of a step in the rate.
   Burst,
-  /// 2 to 4 s of connections, which outlasts a change of leader.
+  /// 3 to 6 s of connections, which outlasts the batching of a request and a change of leader.
   Trend,
 };
 
@@ -62,7 +62,7 @@ class DemandEstimator {
   static constexpr std::uint32_t kMinBurstCount = 6;
   static constexpr std::uint32_t kMinHeadroom = 12;
   static constexpr std::uint32_t kBurstFactor = 8;
-  static constexpr std::uint32_t kTrendFactor = 2;
+  static constexpr std::uint32_t kTrendFactor = 3;
 
   DecayingCounter<25> burst_counter_;  // 34 ms
   DecayingCounter<30> trend_counter_;  // 1.07 s

@@ -20,14 +20,20 @@ BlockKey get_block_key(Ipv4Address address, std::uint32_t block_size, std::size_
   return {address, static_cast<std::uint16_t>(kFirstLeasedPort + block_index * block_size)};
 }
 
-BlockRoute make_route(const ClusterState& state, const Block& block) {
+BlockRoute make_route(const FlatIndex<HostId, Endpoint>& host_underlays, const Block& block) {
   if (block.state != BlockState::Leased) {
     return block.state == BlockState::Free ? BlockRoute() : kRevokedRoute;
   }
-  const proto::Host* host =
-      state.get_resources().get_hosts().find_by_uid(block.host_id.get_value());
-  return {block.lease_id, block.host_id,
-          Ipv4Address(host != nullptr ? host->underlay_address() : 0)};
+  const Endpoint* underlay = host_underlays.find_value(block.host_id);
+  return {block.lease_id, block.host_id, underlay != nullptr ? underlay->address : Ipv4Address()};
+}
+
+std::vector<std::pair<HostId, Endpoint>> list_host_underlays(const ClusterState& state) {
+  std::vector<std::pair<HostId, Endpoint>> hosts;
+  for (const proto::Host& host : state.get_resources().get_hosts()) {
+    hosts.emplace_back(HostId(host.uid()), get_underlay(host));
+  }
+  return hosts;
 }
 
 /// Every range that is_public_unicast excludes is a union of /16 prefixes.
@@ -43,6 +49,9 @@ std::bitset<65536> compute_reserved_prefixes() {
 
 void TableInstaller::install_changes(const ClusterState& state, const StateChanges& changes) {
   const LeaseMap& leases = state.get_leases();
+  if (changes.reloaded || changes.host_declarations_changed) {
+    host_underlays_ = decltype(host_underlays_)(list_host_underlays(state));
+  }
   if (changes.reloaded) {
     for (const Ipv4Address address : table_->addresses.get_keys()) {
       if (leases.find_address(address) == nullptr) {
@@ -111,10 +120,8 @@ void TableInstaller::rebuild_index(const ClusterState& state) {
     table->special_prefixes.set(address.get_value() >> 16U);
   }
   table->addresses = decltype(table->addresses)(addresses);
-  std::vector<std::pair<HostId, Endpoint>> hosts;
-  for (const proto::Host& host : state.get_resources().get_hosts()) {
-    const Endpoint underlay = get_underlay(host);
-    hosts.push_back({HostId(host.uid()), underlay});
+  const auto hosts = list_host_underlays(state);
+  for (const auto& [host_id, underlay] : hosts) {
     table->underlay_addresses.insert(underlay.address);
   }
   const auto has_first_port = [&](const auto& host) {
@@ -156,7 +163,7 @@ std::size_t TableInstaller::install_address(const ClusterState& state, Ipv4Addre
   std::size_t changed_count = 0;
   for (std::size_t index = 0; index < slots->size(); ++index) {
     if (install_route((*slots)[index], blocks->get_key(index),
-                      make_route(state, blocks->blocks[index]))) {
+                      make_route(host_underlays_, blocks->blocks[index]))) {
       ++changed_count;
     }
   }
@@ -166,7 +173,7 @@ std::size_t TableInstaller::install_address(const ClusterState& state, Ipv4Addre
 void TableInstaller::install_block(const ClusterState& state, BlockKey key) {
   if (const Block* block = state.get_leases().find_block(key)) {
     install_route(*table_->find_slot({key.address, key.first_port}), key,
-                  make_route(state, *block));
+                  make_route(host_underlays_, *block));
   }
 }
 

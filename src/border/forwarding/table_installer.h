@@ -47,6 +47,7 @@ class TableInstaller {
   std::shared_ptr<const ForwardingTable> table_ = std::make_shared<ForwardingTable>();
   std::uint64_t digest_ = 0;
   std::size_t lease_count_ = 0;
+  FlatIndex<HostId, Endpoint> host_underlays_;
   Ipv4Address last_audited_address_;
 };
 

@@ -12,7 +12,7 @@ constexpr Duration kUrgentIntervalPerGateway = 150us;
 constexpr Duration kMaxUrgentInterval = 30ms;
 
 constexpr Duration kIntervalPerGateway = 1ms;
-/// Agents request 2 to 4 s ahead of need, and repeat such a request after 250 ms.
+/// Agents request 3 to 6 s ahead of need, and repeat such a request after 250 ms.
 constexpr Duration kMaxInterval = 150ms;
 
 }  // namespace

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
-#include <unordered_map>
 
 #include "base/random.h"
 #include "controller/allocation/entry_builder.h"
@@ -43,7 +43,7 @@ class HostRequestQueue {
     proto::HostRequest request;
   };
 
-  std::unordered_map<HostId, HostSlot> slots_;
+  boost::unordered_flat_map<HostId, HostSlot> slots_;
   std::deque<HostId> queue_;
   bool has_urgent_request_ = false;
   bool has_backlog_ = false;

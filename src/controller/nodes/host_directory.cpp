@@ -38,7 +38,7 @@ void HostDirectory::record_border_liveness(const proto::BorderLiveness& liveness
 
 void HostDirectory::remove_undeclared_hosts(const ResourceSet& resources) {
   if (records_.size() > resources.get_hosts().size()) {
-    std::erase_if(records_, [&](const auto& entry) {
+    erase_if(records_, [&](const auto& entry) {
       return resources.get_hosts().find_by_uid(entry.first.get_value()) == nullptr;
     });
   }

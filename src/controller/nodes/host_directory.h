@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
-#include <unordered_map>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -38,7 +38,7 @@ class HostDirectory {
   const HostRecord& get_record(HostId host_id) const;
 
  private:
-  std::unordered_map<HostId, HostRecord> records_;
+  boost::unordered_flat_map<HostId, HostRecord> records_;
   const HostRecord empty_record_;
 };
 

@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kRetransmitTimeout = 150ms;
 constexpr Duration kMaxAnswerDelay = 50ms;
+/// Limits a region's reports ahead of need to 4,000 a second, up to 3,000 hosts.
+constexpr std::size_t kHostsPerSpacingMillisecond = 4;
+constexpr std::size_t kMaxReportSpacingMs = 750;
 constexpr std::size_t kMaxQueuedQueries = 16;
 // Each limit keeps one publish_updates call to a fraction of a millisecond.
 constexpr std::size_t kMaxUpdatesPerCall = 64;
@@ -59,8 +62,9 @@ void AgentPublisher::reconcile_baseline(Session& session, const proto::AgentRepo
 }
 
 void AgentPublisher::handle_session_closed(SessionId session_id) {
-  if (const auto node = sessions_.extract(session_id)) {
-    unlink_host(session_id, node.mapped());
+  if (const auto entry = sessions_.find(session_id); entry != sessions_.end()) {
+    unlink_host(session_id, entry->second);
+    sessions_.erase(entry);
   }
 }
 
@@ -212,6 +216,9 @@ void AgentPublisher::send_update(SessionId session_id, Session& session,
   session.needs_answer = false;
   session.unanswered_time.reset();
   update_.Clear();
+  update_.set_report_spacing_ms(
+      std::min(state_.get_resources().get_hosts().size() / kHostsPerSpacingMillisecond,
+               kMaxReportSpacingMs));
   update_.set_leader_unreachable(status_.is_leader_unreachable);
   *update_.mutable_revision() = to_proto(state_.get_revision());
   update_.mutable_queries()->Add(session.queries.begin(), session.queries.end());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -86,7 +87,7 @@ class AgentPublisher : public StateObserver {
   ControllerOutput& output_;
   HostViewBuilder views_;
   ServingStatus status_;
-  std::unordered_map<SessionId, Session> sessions_;
+  boost::unordered_flat_map<SessionId, Session> sessions_;
   /// A host has two sessions while it reconnects or is being superseded.
   std::unordered_multimap<HostId, SessionId> host_sessions_;
   std::deque<SessionId> update_queue_;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <unordered_map>
 #include <vector>
 
 #include "controller/allocation/pool_index.h"
@@ -68,7 +67,7 @@ class HostViewBuilder {
 
   const ClusterState& state_;
   PoolIndex pools_;
-  std::unordered_map<HostId, ConfigSummary> summaries_;
+  boost::unordered_flat_map<HostId, ConfigSummary> summaries_;
   boost::unordered_flat_map<GatewayId, PublishedPool> published_pools_;
   boost::unordered_flat_set<GatewayId> changed_pools_;
 };

@@ -82,7 +82,7 @@ Result<ChildProcess> start_etcd(const StoreOptions& options, const fs::path& mem
       "--chdir=" + member_directory.parent_path().native(),
       fmt::format("PATH={}", search_path == nullptr ? "/usr/bin" : search_path),
       // One append is in flight at a time, so more threads only add wake-ups.
-      "GOMAXPROCS=2",
+      "GOMAXPROCS=1",
 #ifdef __aarch64__
       "ETCD_UNSUPPORTED_ARCH=arm64",
 #endif
