@@ -151,6 +151,14 @@ void measure_region_connection(benchmark::State& state) {
   state.counters["live_flows"] = workload.sum_counter(&TranslatorCounters::live_flow_count);
   state.counters["held_tuples"] = workload.sum_counter(&TranslatorCounters::held_tuple_count);
   state.counters["bytes"] = workload.get_memory_usage();
+  constexpr int kColdStepCount = 4000;
+  workload.set_cache_eviction(1 << 20);
+  Duration cold_time{};
+  for (int cold_step = 0; cold_step < kColdStepCount; ++cold_step) {
+    cold_time += run_step();
+  }
+  state.counters["cold_ns_per_connection"] =
+      static_cast<double>(cold_time.count()) / kColdStepCount / host_count;
 }
 BENCHMARK(measure_region_connection)
     ->Name("region_connection")

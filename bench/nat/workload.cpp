@@ -158,7 +158,14 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
   }
 }
 
+void Workload::evict_caches() {
+  for (std::size_t offset = 0; offset < eviction_buffer_.size(); offset += 64) {
+    ++eviction_buffer_[offset];
+  }
+}
+
 void Workload::send_segments(std::span<Connection> connections, Segment segment) {
+  evict_caches();
   for (std::size_t offset = 0; offset < connections.size(); offset += kBatchSize) {
     send_batch(connections.subspan(offset, std::min(kBatchSize, connections.size() - offset)),
                segment);
@@ -187,6 +194,7 @@ void Workload::close_connections(std::span<Connection> connections) {
 }
 
 void Workload::advance_time(Duration duration) {
+  evict_caches();
   const MonotonicTime start_time = std::exchange(current_time_, current_time_ + duration);
   for (const auto& translator : translators_) {
     while (translator->get_next_deadline() <= current_time_) {

@@ -55,6 +55,10 @@ class Workload : private TranslatorSink {
   /// Advances the virtual time, and runs the timers that are due.
   void advance_time(Duration duration);
 
+  /// From now on, `byte_count` bytes are written before each send_segments and advance_time, as the
+  /// kernel's copies do between the batches of a daemon.
+  void set_cache_eviction(std::size_t byte_count) { eviction_buffer_.resize(byte_count); }
+
   /// Returns the time spent inside the translators since the last call.
   Duration take_translator_time();
   /// Returns the duration of each call into a translator since the last call, if
@@ -72,6 +76,7 @@ class Workload : private TranslatorSink {
 
   template <typename Function>
   void time_call(Function function);
+  void evict_caches();
   void grant_blocks(Translator& translator);
   void send_batch(std::span<Connection> connections, Segment segment);
   std::vector<bool>::reference get_socket_flag(const Connection& connection);
@@ -88,6 +93,7 @@ class Workload : private TranslatorSink {
   std::uint64_t lease_count_ = 0;
   /// A bit per hash of an open socket, so that no socket is drawn twice.
   std::vector<bool> open_sockets_;
+  std::vector<std::uint8_t> eviction_buffer_;
   std::vector<PacketBuffer> buffers_{kBatchSize};
 };
 

@@ -53,34 +53,52 @@ struct ParsedPacket {
 [[nodiscard]] ParseStatus parse_any_packet(std::span<const std::uint8_t> packet,
                                            ParsedPacket& parsed);
 
-/// The common case of parse_packet: unfragmented TCP or UDP without IP options. Returns false for
-/// any other packet, valid or not.
+/// Returns true if `packet` has the fields that read_plain_fields reads, unless it is malformed or
+/// a fragment.
+inline bool has_plain_layout(std::span<const std::uint8_t> packet) {
+  return packet.size() >= sizeof(Ipv4Header) + sizeof(UdpHeader) &&
+         packet[0] == kIpv4WithoutOptions &&
+         view_header<Ipv4Header>(packet.data()).protocol != IpProtocol::Icmp;
+}
+
+/// Reads an unfragmented TCP or UDP packet without IP options, and validates nothing.
+[[gnu::always_inline]] inline ParsedPacket read_plain_fields(const std::uint8_t* packet) {
+  const auto& ip = view_header<Ipv4Header>(packet);
+  const auto& ports = view_header<UdpHeader>(packet + sizeof(Ipv4Header));
+  return {.source = {Ipv4Address(ip.source.get()), ports.source_port.get()},
+          .destination = {Ipv4Address(ip.destination.get()), ports.destination_port.get()},
+          .total_length = ip.total_length.get(),
+          .ip_header_length = sizeof(Ipv4Header),
+          .protocol = ip.protocol,
+          .kind = ip.protocol == IpProtocol::Tcp ? PacketKind::Tcp : PacketKind::Udp};
+}
+
+/// The common case of parse_packet: an unfragmented packet without IP options, whose `Protocol` is
+/// TCP or UDP. Returns false for any other packet, valid or not.
+template <IpProtocol Protocol>
 [[nodiscard, gnu::always_inline]] inline bool try_parse_plain_packet(
     std::span<const std::uint8_t> packet, ParsedPacket& parsed) {
-  if (packet.size() < sizeof(Ipv4Header) + sizeof(TcpHeader)) [[unlikely]] {
+  constexpr bool kIsTcp = Protocol == IpProtocol::Tcp;
+  constexpr std::size_t kMinLength = kIsTcp ? sizeof(TcpHeader) : sizeof(UdpHeader);
+  if (packet.size() < sizeof(Ipv4Header) + kMinLength) [[unlikely]] {
     return false;
   }
   const auto& ip = view_header<Ipv4Header>(packet.data());
-  const auto& tcp = view_header<TcpHeader>(packet.data() + sizeof(Ipv4Header));
-  const auto& udp = view_header<UdpHeader>(packet.data() + sizeof(Ipv4Header));
+  const std::uint8_t* const transport = packet.data() + sizeof(Ipv4Header);
   std::uint32_t words[5];
   std::memcpy(words, packet.data(), sizeof(words));
   const std::uint64_t sum = std::uint64_t{words[0]} + words[1] + words[2] + words[3] + words[4];
-  const bool is_tcp = ip.protocol == IpProtocol::Tcp;
-  const std::uint32_t declared_length = is_tcp ? tcp.get_header_length() : udp.length.get();
-  if (ip.version_and_length != kIpv4WithoutOptions || ip.is_fragment() ||
-      (!is_tcp && ip.protocol != IpProtocol::Udp) || ip.total_length.get() > packet.size() ||
-      declared_length < sizeof(TcpHeader) ||
-      sizeof(Ipv4Header) + declared_length > ip.total_length.get() || fold_checksum(sum) != 0xffff)
+  const std::uint32_t declared_length = kIsTcp
+                                            ? view_header<TcpHeader>(transport).get_header_length()
+                                            : view_header<UdpHeader>(transport).length.get();
+  // A nonzero sum folds to 0xffff exactly if it is a multiple of that.
+  if (ip.version_and_length != kIpv4WithoutOptions || ip.is_fragment() || ip.protocol != Protocol ||
+      ip.total_length.get() > packet.size() || declared_length < kMinLength ||
+      sizeof(Ipv4Header) + declared_length > ip.total_length.get() || sum % 0xffff != 0)
       [[unlikely]] {
     return false;
   }
-  parsed = {.source = {Ipv4Address(ip.source.get()), udp.source_port.get()},
-            .destination = {Ipv4Address(ip.destination.get()), udp.destination_port.get()},
-            .total_length = ip.total_length.get(),
-            .ip_header_length = sizeof(Ipv4Header),
-            .protocol = ip.protocol,
-            .kind = is_tcp ? PacketKind::Tcp : PacketKind::Udp};
+  parsed = read_plain_fields(packet.data());
   return true;
 }
 
@@ -88,8 +106,10 @@ struct ParsedPacket {
 /// `parsed`. The transport checksum is left to the endpoints.
 [[nodiscard]] inline ParseStatus parse_packet(std::span<const std::uint8_t> packet,
                                               ParsedPacket& parsed) {
-  return try_parse_plain_packet(packet, parsed) ? ParseStatus::Ok
-                                                : parse_any_packet(packet, parsed);
+  return try_parse_plain_packet<IpProtocol::Tcp>(packet, parsed) ||
+                 try_parse_plain_packet<IpProtocol::Udp>(packet, parsed)
+             ? ParseStatus::Ok
+             : parse_any_packet(packet, parsed);
 }
 
 /// Parses the packet that an ICMP error quotes, after verifying the ICMP checksum. `error` is the

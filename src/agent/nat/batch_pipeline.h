@@ -1,6 +1,8 @@
 #pragma once
 
-// The stages that a batch passes in either direction. See journal/translator-speed.md.
+// The stages that a batch passes in either direction. Each level of indirection has a short loop of
+// its own, in which the processor overlaps the cache misses of many packets.
+// See journal/translator-speed.md.
 
 #include <array>
 #include <utility>
@@ -8,9 +10,32 @@
 #include "agent/nat/packet_path.h"
 #include "agent/nat/tables/stages.h"
 #include "agent/nat/translator.h"
-#include "packet/rewrite.h"
 
 namespace blocknat::nat {
+
+/// What the early stages of a batch have computed for one packet.
+struct PacketContext {
+  Packet* packet;
+  TranslatorState* state;
+  std::uint64_t hash;
+  const void* bucket;
+  /// A flow that probably is the packet's, or null.
+  Flow* flow;
+  std::uint32_t flow_index;
+};
+
+/// Returns the packet's key if it is well-formed, and an arbitrary key otherwise.
+template <Direction PacketDirection>
+[[gnu::always_inline]] inline FlowKey peek_packet_key(const Packet& packet) {
+  const std::span<const std::uint8_t> bytes(packet.data, packet.length);
+  if (has_plain_layout(bytes)) [[likely]] {
+    return make_packet_key<PacketDirection>(packet, read_plain_fields(packet.data));
+  }
+  ParsedPacket parsed;
+  return parse_any_packet(bytes, parsed) == ParseStatus::Ok
+             ? make_packet_key<PacketDirection>(packet, parsed)
+             : FlowKey{};
+}
 
 /// Prefetches the packets' headers and their translators' per-packet state.
 inline void prefetch_translators(std::span<PacketContext> contexts, Packet* packet) {
@@ -20,22 +45,25 @@ inline void prefetch_translators(std::span<PacketContext> contexts, Packet* pack
     context.state = &packet->translator->get_state();
     __builtin_prefetch(packet->data);
     if (std::exchange(previous_state, context.state) != context.state) {
-      prefetch_range(context.state, &context.state->counters.queued_packets);
+      context.state->prefetch_packet_fields();
     }
     ++packet;
   }
 }
 
-/// Parses the packets and prefetches their buckets. Here and below, each level of indirection has
-/// a short loop of its own, in which the processor overlaps the cache misses of many packets.
 template <Direction PacketDirection>
 void prefetch_buckets(std::span<PacketContext> contexts, MonotonicTime current_time) {
+  const TranslatorState* previous_state = nullptr;
   for (PacketContext& context : contexts) {
-    advance_time(*context.state, current_time);
-    prepare_packet<PacketDirection>(context);
+    TranslatorState& state = *context.state;
+    if (std::exchange(previous_state, &state) != &state) {
+      advance_time(state, current_time);
+    }
+    context.hash = state.flows.hash_key(peek_packet_key<PacketDirection>(*context.packet));
+    context.bucket = state.flows.get_index(PacketDirection).locate_bucket(context.hash);
   }
   for (const PacketContext& context : contexts) {
-    __builtin_prefetch(context.state->flows.get_index(PacketDirection).locate_bucket(context.hash));
+    __builtin_prefetch(context.bucket);
   }
 }
 
@@ -62,70 +90,79 @@ inline void prefetch_vms(std::span<PacketContext> contexts) {
   }
 }
 
-/// Forwards an ordinary packet of an established flow. Returns false, having changed nothing, if
-/// the packet needs the general path.
+/// Returns true if the packet involves no TTL expiry, fragmentation, new connection or offload.
 template <Direction PacketDirection>
-[[gnu::always_inline]] inline bool try_forward_established(const PacketContext& context) {
-  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
-  constexpr EndpointRole kRole = kIsOutbound ? EndpointRole::Source : EndpointRole::Destination;
+[[gnu::always_inline]] inline bool is_ordinary_packet(const TranslatorState& state,
+                                                      const Packet& packet,
+                                                      const ParsedPacket& parsed) {
+  const auto& ip = view_header<Ipv4Header>(packet.data);
+  if (ip.ttl <= 1 || state.offload != nullptr) [[unlikely]] {
+    return false;
+  }
+  if constexpr (PacketDirection == Direction::Inbound) {
+    return parsed.total_length <= state.options.vm_mtu;
+  }
+  return parsed.total_length <=
+             (ip.has_dont_fragment() ? state.options.tunnel_mtu : kMaxUnfragmentedLength) &&
+         !is_tcp_syn(packet, parsed);
+}
+
+/// Handles an ordinary packet with `Protocol` that belongs to the context's flow. Returns false,
+/// having changed nothing, if the packet needs the general path.
+template <Direction PacketDirection, IpProtocol Protocol>
+[[gnu::always_inline]] inline bool try_translate_ordinary(const PacketContext& context) {
   TranslatorState& state = *context.state;
   Packet& packet = *context.packet;
   Flow& flow = *context.flow;
-  const Vm& vm = state.vms[flow.vm_index];
-  std::uint8_t* const data = packet.data;
-  if (!context.is_ordinary || flow.state != FlowState::Established ||
-      flow.get_key(PacketDirection) != context.key ||
-      (kIsOutbound ? vm.address != context.parsed.source.address
-                   : flow.lease_id != packet.lease_id)) {
+  ParsedPacket parsed;
+  if (!try_parse_plain_packet<Protocol>({packet.data, packet.length}, parsed) ||
+      !is_ordinary_packet<PacketDirection>(state, packet, parsed) ||
+      flow.get_remote() != (PacketDirection == Direction::Outbound ? parsed.destination
+                                                                   : parsed.source)) [[unlikely]] {
     return false;
   }
-  const auto rewrite_as = [&](IpProtocol protocol) __attribute__((always_inline)) {
-    rewrite_endpoint<kRole>(
-        data, {.ip_header_length = sizeof(Ipv4Header), .protocol = protocol},
-        kIsOutbound ? flow.get_public_endpoint() : Endpoint{vm.address, flow.private_port}, 1,
-        packet.has_partial_checksum);
-  };
-  if (flow.protocol != IpProtocol::Tcp) {
-    rewrite_as(IpProtocol::Udp);
-  } else if (const TcpSegment segment =
-                 blocknat::read_tcp_segment(view_header<TcpHeader>(data + sizeof(Ipv4Header)),
-                                            packet.length - sizeof(Ipv4Header));
-             (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck &&
-             track_tcp_segment(kIsOutbound ? flow.vm_tcp : flow.remote_tcp,
-                               kIsOutbound ? flow.remote_tcp : flow.vm_tcp, segment)) {
-    rewrite_as(IpProtocol::Tcp);
-  } else {
+  if (PacketDirection == Direction::Outbound
+          ? flow.vm_index != packet.vm_index || state.get_private_endpoint(flow) != parsed.source
+          : flow.lease_id != packet.lease_id || flow.get_public_endpoint() != parsed.destination)
+      [[unlikely]] {
     return false;
   }
-  flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
-  accept_packet<PacketDirection>(state, flow, packet);
+  packet.length = parsed.total_length;
+  if (track_packet<PacketDirection>(state, flow, context.flow_index, packet, parsed)) [[likely]] {
+    rewrite_packet<PacketDirection>(state, flow, packet, parsed);
+    accept_packet<PacketDirection>(state, flow, packet);
+  }
   return true;
 }
 
-/// Translates at most kStageWidth packets. `handle_packet` receives, in order, the context of each
-/// well-formed packet that needs the general path.
 template <Direction PacketDirection, typename Handler>
-void run_batch_pipeline(std::span<Packet> packets, std::span<PacketContext, kStageWidth> contexts,
-                        MonotonicTime current_time, Handler handle_packet) {
+void translate_packets(std::span<PacketContext> contexts, Handler& handle_packet) {
+  for (const PacketContext& context : contexts) {
+    context.packet->should_forward = false;
+    const IpProtocol protocol = context.flow == nullptr ? IpProtocol{} : context.flow->protocol;
+    if (protocol == IpProtocol::Tcp
+            ? !try_translate_ordinary<PacketDirection, IpProtocol::Tcp>(context)
+            : protocol != IpProtocol::Udp ||
+                  !try_translate_ordinary<PacketDirection, IpProtocol::Udp>(context)) {
+      handle_packet(context);
+    }
+  }
+}
+
+/// Translates at most kStageWidth packets. `handle_packet` receives, in order, the context of each
+/// packet that needs the general path.
+template <Direction PacketDirection, typename Handler>
+void run_batch_pipeline(std::span<Packet> packets, MonotonicTime current_time,
+                        Handler handle_packet) {
   using Chunk = std::span<PacketContext>;
+  std::array<PacketContext, kStageWidth> contexts;
   run_overlapped_stages(
       Chunk(contexts.data(), packets.size()),
       [&](Chunk chunk) { prefetch_translators(chunk, &packets[chunk.data() - contexts.data()]); },
       [&](Chunk chunk) { prefetch_buckets<PacketDirection>(chunk, current_time); },
       [](Chunk chunk) { prefetch_flows<PacketDirection>(chunk); },
       [](Chunk chunk) { prefetch_vms(chunk); },
-      [&](Chunk chunk) {
-        for (PacketContext& context : chunk) {
-          if (context.flow != nullptr && try_forward_established<PacketDirection>(context)) {
-            continue;
-          }
-          if (context.status == ParseStatus::Ok) [[likely]] {
-            handle_packet(context);
-          } else {
-            drop_unparsed_packet(PacketDirection, context);
-          }
-        }
-      });
+      [&](Chunk chunk) { translate_packets<PacketDirection>(chunk, handle_packet); });
 }
 
 }  // namespace blocknat::nat

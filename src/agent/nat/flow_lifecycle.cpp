@@ -198,7 +198,7 @@ void activate_flow(TranslatorState& state, std::uint32_t flow_index, FlowState f
   Flow& flow = state.flows[flow_index];
   flow.state = flow_state;
   flow.reset_directions = 0;
-  flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
+  state.record_activity(flow);
   state.count_live_flow(flow.vm_index, 1);
   start_timer(state, flow_index, state.vms[flow.vm_index].live_timer_ms);
   report_event(state, flow, FlowEvent::Created);
@@ -208,7 +208,7 @@ void close_flow(TranslatorState& state, std::uint32_t flow_index, FlowEvent even
   Flow& flow = state.flows[flow_index];
   flow.state = FlowState::Closed;
   report_event(state, flow, event);
-  flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
+  state.record_activity(flow);
   state.count_live_flow(flow.vm_index, -1);
   start_timer(state, flow_index, state.vms[flow.vm_index].closed_timer_ms);
 }

@@ -1,5 +1,3 @@
-#include <array>
-
 #include "agent/nat/batch_pipeline.h"
 #include "agent/nat/error_replies.h"
 #include "agent/nat/holds.h"
@@ -9,11 +7,10 @@
 namespace blocknat::nat {
 namespace {
 
-[[gnu::always_inline]] inline void mark_delivered(TranslatorState& state, const Flow& flow,
-                                                  Packet& packet) {
+void mark_delivered(TranslatorState& state, const Flow& flow, Packet& packet) {
   accept_packet<Direction::Inbound>(state, flow, packet);
   if (packet.length > state.options.vm_mtu && packet.segment_size == 0 &&
-      !view_header<Ipv4Header>(packet.data).has_dont_fragment()) [[unlikely]] {
+      !view_header<Ipv4Header>(packet.data).has_dont_fragment()) {
     send_fragments(state, Direction::Inbound, packet);
   }
 }
@@ -41,39 +38,35 @@ void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPa
     state.count_drop(DropReason::TtlExpired);
   } else {
     rewrite_icmp_error(bytes, parsed, quoted, EndpointRole::Destination,
-                       {state.vms[flow.vm_index].address, flow.private_port});
+                       state.get_private_endpoint(flow));
     mark_delivered(state, flow, packet);
   }
 }
 
-void translate_datagram(PacketContext& context) {
-  Packet& packet = *context.packet;
-  TranslatorState& state = *context.state;
-  const ParsedPacket& parsed = context.parsed;
-  if (parsed.kind == PacketKind::IcmpError) [[unlikely]] {
+void translate_datagram(TranslatorState& state, Packet& packet, const ParsedPacket& parsed) {
+  if (parsed.kind == PacketKind::IcmpError) {
     translate_icmp_error(state, packet, parsed);
     return;
   }
-  if (parsed.kind == PacketKind::EchoRequest) [[unlikely]] {
+  if (parsed.kind == PacketKind::EchoRequest) {
     state.count_drop(DropReason::Unsolicited);
     return;
   }
-  if (!resolve_flow<Direction::Inbound>(context)) [[unlikely]] {
+  const std::uint32_t flow_index = state.flows.find_flow(
+      Direction::Inbound, make_packet_key<Direction::Inbound>(packet, parsed));
+  if (flow_index == kNoIndex) {
     handle_stray_packet(state, packet, parsed);
     return;
   }
-  Flow& flow = *context.flow;
-  const std::uint32_t flow_index = context.flow_index;
-  if (flow.lease_id != packet.lease_id) [[unlikely]] {
+  Flow& flow = state.flows[flow_index];
+  if (flow.lease_id != packet.lease_id) {
     state.count_drop(DropReason::LeaseMismatch);
-  } else if (view_header<Ipv4Header>(packet.data).ttl <= 1) [[unlikely]] {
+  } else if (view_header<Ipv4Header>(packet.data).ttl <= 1) {
     state.count_drop(DropReason::TtlExpired);
     send_error_to_remote(state, packet,
                          {.source = flow.public_address, .type = IcmpType::TimeExceeded});
-  } else if (track_packet<Direction::Inbound>(state, flow, flow_index, packet, parsed)) [[likely]] {
-    rewrite_endpoint<EndpointRole::Destination>(
-        packet.data, parsed, {state.vms[flow.vm_index].address, flow.private_port}, 1,
-        packet.has_partial_checksum);
+  } else if (track_and_offload<Direction::Inbound>(state, flow, flow_index, packet, parsed)) {
+    rewrite_packet<Direction::Inbound>(state, flow, packet, parsed);
     mark_delivered(state, flow, packet);
   }
 }
@@ -88,34 +81,34 @@ void handle_fragment(TranslatorState& state, const Packet& fragment) {
   Packet packet{.data = datagram.data(),
                 .lease_id = fragment.lease_id,
                 .length = static_cast<std::uint32_t>(datagram.size())};
-  PacketContext context(state, packet);
-  prepare_packet<Direction::Inbound>(context);
-  if (context.status == ParseStatus::Ok) {
-    translate_datagram(context);
-  } else {
-    drop_unparsed_packet(Direction::Inbound, context);
+  if (ParsedPacket parsed; parse_or_drop_packet(state, Direction::Inbound, packet, parsed)) {
+    translate_datagram(state, packet, parsed);
   }
   if (packet.should_forward) {
     state.sink.send_to_vm(packet.port_handle, datagram);
   }
 }
 
-void translate_group(std::span<Packet> packets, MonotonicTime current_time) {
-  std::array<PacketContext, kStageWidth> contexts;
-  run_batch_pipeline<Direction::Inbound>(packets, contexts, current_time,
-                                         [](PacketContext& context) {
-                                           if (context.parsed.is_fragment) [[unlikely]] {
-                                             handle_fragment(*context.state, *context.packet);
-                                           } else {
-                                             translate_datagram(context);
-                                           }
-                                         });
+[[gnu::noinline]] void translate_any_packet(TranslatorState& state, Packet& packet) {
+  ParsedPacket parsed;
+  if (!parse_or_drop_packet(state, Direction::Inbound, packet, parsed)) {
+    return;
+  }
+  if (parsed.is_fragment) {
+    handle_fragment(state, packet);
+  } else {
+    translate_datagram(state, packet, parsed);
+  }
 }
 
 }  // namespace
 
 void translate_inbound(std::span<Packet> packets, MonotonicTime current_time) {
-  for_each_group(packets, [&](std::span<Packet> group) { translate_group(group, current_time); });
+  for_each_group(packets, [&](std::span<Packet> group) {
+    run_batch_pipeline<Direction::Inbound>(group, current_time, [](const PacketContext& context) {
+      translate_any_packet(*context.state, *context.packet);
+    });
+  });
 }
 
 }  // namespace blocknat::nat

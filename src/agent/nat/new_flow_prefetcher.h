@@ -1,37 +1,34 @@
 #pragma once
 
-#include <array>
+// Prefetches what create_flow will read.
 
-#include "agent/nat/tables/stages.h"
+#include <span>
+
 #include "agent/nat/translator_state.h"
 
 namespace blocknat::nat {
 
-/// Prefetches what create_flow will read, for the packets of one group that have no flow.
-class NewFlowPrefetcher {
- public:
-  /// `vm_index` is below state.vms.size(), and `parsed` outlives the prefetcher.
-  void add_packet(TranslatorState& state, VmIndex vm_index, const ParsedPacket& parsed) {
-    prefetch_range(&state.pools, &state.expiry);
-    __builtin_prefetch(&state.vms[vm_index]);
-    entries_[entry_count_++] = {&state, &parsed, vm_index};
-  }
+/// An outbound packet that probably starts a flow. Its `vm_index` is below state->vms.size().
+struct FirstPacket {
+  FirstPacket(TranslatorState& owner, Packet& outbound_packet)
+      : state(&owner), packet(&outbound_packet) {}
 
-  /// Follows each chain of pointers one level at a time for all packets.
-  void prefetch_all();
-
- private:
-  struct Entry {
-    TranslatorState* state;
-    const ParsedPacket* parsed;
-    VmIndex vm_index;
-    std::uint32_t destination_index;
-    const Pool* pool;
-    std::uint64_t destination_hash;
-  };
-
-  std::array<Entry, kStageWidth> entries_;
-  std::size_t entry_count_ = 0;
+  TranslatorState* state;
+  Packet* packet;
+  ParsedPacket parsed;
+  // Passed between the stages of prefetch_new_flows.
+  std::uint32_t destination_index;
+  std::uint64_t destination_hash;
+  const Pool* pool;
 };
+
+/// Prefetches what prefetch_new_flows reads first.
+inline void prefetch_sender(const FirstPacket& entry) {
+  entry.state->prefetch_flow_fields();
+  __builtin_prefetch(&entry.state->vms[entry.packet->vm_index]);
+}
+
+/// Follows each chain of pointers one level at a time for all of `entries`.
+void prefetch_new_flows(std::span<FirstPacket> entries);
 
 }  // namespace blocknat::nat

@@ -1,6 +1,5 @@
 #include "agent/nat/outbound.h"
 
-#include <array>
 #include <boost/container/static_vector.hpp>
 
 #include "agent/nat/batch_pipeline.h"
@@ -87,8 +86,7 @@ void prepare_fragmentation(TranslatorState& state, const Flow& flow, Packet& pac
 
 [[gnu::always_inline]] inline void forward_packet(TranslatorState& state, const Flow& flow,
                                                   Packet& packet, const ParsedPacket& parsed) {
-  rewrite_endpoint<EndpointRole::Source>(packet.data, parsed, flow.get_public_endpoint(), 1,
-                                         packet.has_partial_checksum);
+  rewrite_packet<Direction::Outbound>(state, flow, packet, parsed);
   mark_forwarded(state, flow, packet, parsed);
 }
 
@@ -112,7 +110,7 @@ void forward_first_packet(TranslatorState& state, std::uint32_t flow_index, Pack
     const std::uint8_t window_scale = process_handshake_options(state, packet, parsed);
     if (flow.state == FlowState::Opening) {
       start_tcp_handshake(flow, read_tcp_segment(packet, parsed), window_scale);
-      flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
+      state.record_activity(flow);
     }
   }
   if (state.offload != nullptr) {
@@ -186,10 +184,8 @@ void handle_fragment(TranslatorState& state, const Packet& fragment) {
   }
 }
 
-Outcome translate_packet(PacketContext& context, bool is_overloaded = false) {
-  Packet& packet = *context.packet;
-  TranslatorState& state = *context.state;
-  const ParsedPacket& parsed = context.parsed;
+Outcome translate_packet(TranslatorState& state, Packet& packet, const ParsedPacket& parsed,
+                         bool is_overloaded = false) {
   if (!has_valid_sender(state, packet, parsed)) [[unlikely]] {
     count_invalid_sender(state, packet.vm_index);
     return Outcome::Handled;
@@ -206,62 +202,75 @@ Outcome translate_packet(PacketContext& context, bool is_overloaded = false) {
     translate_icmp_error(state, packet, parsed);
     return Outcome::Handled;
   }
-  if (!resolve_flow<Direction::Outbound>(context) || parsed.kind == PacketKind::EchoReply) {
+  const std::uint32_t flow_index = state.flows.find_flow(
+      Direction::Outbound, make_packet_key<Direction::Outbound>(packet, parsed));
+  if (flow_index == kNoIndex || parsed.kind == PacketKind::EchoReply) {
     return open_flow(state, packet, parsed, is_overloaded);
   }
-  const std::uint32_t flow_index = context.flow_index;
   if (is_tcp_syn(packet, parsed)) [[unlikely]] {
     return handle_repeated_syn(state, flow_index, packet, parsed);
   }
-  Flow& flow = *context.flow;
-  if (track_packet<Direction::Outbound>(state, flow, flow_index, packet, parsed)) [[likely]] {
+  Flow& flow = state.flows[flow_index];
+  if (track_and_offload<Direction::Outbound>(state, flow, flow_index, packet, parsed)) [[likely]] {
     forward_packet(state, flow, packet, parsed);
   }
   return Outcome::Handled;
 }
 
-/// Adds the flows that it creates to `new_flow_count`.
-void translate_group(std::span<Packet> packets, MonotonicTime current_time,
-                     std::size_t max_new_flow_count, std::size_t& new_flow_count) {
-  const auto translate_or_queue = [&](PacketContext& context) {
-    const Outcome outcome = translate_packet(context, new_flow_count >= max_new_flow_count);
-    new_flow_count += outcome == Outcome::CreatedFlow;
-    if (outcome == Outcome::NeedsPort) [[unlikely]] {
-      queue_or_refuse_packet(*context.state, *context.packet);
+/// The general path for the packets of one translate_outbound call.
+class GeneralPath {
+ public:
+  explicit GeneralPath(std::size_t max_new_flow_count) : max_new_flow_count_(max_new_flow_count) {}
+
+  /// Defers a packet without a flow, so that the cache misses of the new flows overlap too.
+  [[gnu::noinline]] void add_packet(const PacketContext& context) {
+    FirstPacket& entry = first_packets_.emplace_back(*context.state, *context.packet);
+    if (parse_or_drop_packet(*entry.state, Direction::Outbound, *entry.packet, entry.parsed)) {
+      if (context.flow == nullptr && entry.packet->vm_index < entry.state->vms.size()) {
+        prefetch_sender(entry);
+        return;
+      }
+      translate_or_queue(entry);
+      entry.state->flows.flush_insertions();
     }
-  };
-  std::array<PacketContext, kStageWidth> contexts;
-  // Packets without a flow go last, in their order, so that their cache misses overlap too.
-  boost::container::static_vector<PacketContext*, kStageWidth> deferred_contexts;
-  NewFlowPrefetcher prefetcher;
-  run_batch_pipeline<Direction::Outbound>(
-      packets, contexts, current_time, [&](PacketContext& context) {
-        if (context.flow == nullptr && context.packet->vm_index < context.state->vms.size()) {
-          prefetcher.add_packet(*context.state, context.packet->vm_index, context.parsed);
-          deferred_contexts.push_back(&context);
-        } else {
-          translate_or_queue(context);
-          context.state->flows.flush_insertions();
-        }
-      });
-  prefetcher.prefetch_all();
-  for (PacketContext* context : deferred_contexts) {
-    translate_or_queue(*context);
+    first_packets_.pop_back();
   }
-  for (PacketContext* context : deferred_contexts) {
-    context->state->flows.flush_insertions();
+
+  /// Translates the deferred packets, in their order.
+  void finish_group() {
+    prefetch_new_flows({first_packets_.data(), first_packets_.size()});
+    for (const FirstPacket& entry : first_packets_) {
+      translate_or_queue(entry);
+    }
+    for (const FirstPacket& entry : first_packets_) {
+      entry.state->flows.flush_insertions();
+    }
+    first_packets_.clear();
   }
-}
+
+  std::size_t get_new_flow_count() const { return new_flow_count_; }
+
+ private:
+  void translate_or_queue(const FirstPacket& entry) {
+    const Outcome outcome = translate_packet(*entry.state, *entry.packet, entry.parsed,
+                                             new_flow_count_ >= max_new_flow_count_);
+    new_flow_count_ += outcome == Outcome::CreatedFlow;
+    if (outcome == Outcome::NeedsPort) [[unlikely]] {
+      queue_or_refuse_packet(*entry.state, *entry.packet);
+    }
+  }
+
+  std::size_t max_new_flow_count_;
+  std::size_t new_flow_count_ = 0;
+  boost::container::static_vector<FirstPacket, kStageWidth> first_packets_;
+};
 
 }  // namespace
 
 bool send_buffered_packet(TranslatorState& state, VmIndex vm_index, std::span<std::uint8_t> bytes) {
   Packet packet = make_outbound_packet(vm_index, bytes);
-  PacketContext context(state, packet);
-  prepare_packet<Direction::Outbound>(context);
-  if (context.status != ParseStatus::Ok) {
-    drop_unparsed_packet(Direction::Outbound, context);
-  } else if (translate_packet(context) == Outcome::NeedsPort) {
+  if (ParsedPacket parsed; parse_or_drop_packet(state, Direction::Outbound, packet, parsed) &&
+                           translate_packet(state, packet, parsed) == Outcome::NeedsPort) {
     return false;
   }
   state.flows.flush_insertions();
@@ -279,11 +288,14 @@ void send_or_queue_packet(TranslatorState& state, VmIndex vm_index, std::span<st
 
 std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
                                std::size_t max_new_flow_count) {
-  std::size_t new_flow_count = 0;
+  GeneralPath general_path(max_new_flow_count);
   for_each_group(packets, [&](std::span<Packet> group) {
-    translate_group(group, current_time, max_new_flow_count, new_flow_count);
+    run_batch_pipeline<Direction::Outbound>(group, current_time, [&](const PacketContext& context) {
+      general_path.add_packet(context);
+    });
+    general_path.finish_group();
   });
-  return new_flow_count;
+  return general_path.get_new_flow_count();
 }
 
 }  // namespace blocknat::nat

@@ -31,51 +31,40 @@ std::uint32_t find_quoted_flow(TranslatorState& state, Direction direction, cons
   return kNoIndex;
 }
 
-void drop_unparsed_packet(Direction direction, const PacketContext& context) {
-  context.state->count_drop(context.status);
-  if (direction == Direction::Outbound && context.status == ParseStatus::UnsupportedProtocol &&
-      has_valid_sender(*context.state, *context.packet, context.parsed) &&
-      !context.parsed.is_fragment && is_answerable(context.parsed.destination.address)) {
-    send_error_to_vm(*context.state, *context.packet, {.code = kIcmpProtocolUnreachable});
+void drop_unparsed_packet(TranslatorState& state, Direction direction, const Packet& packet,
+                          const ParsedPacket& parsed, ParseStatus status) {
+  state.count_drop(status);
+  if (direction == Direction::Outbound && status == ParseStatus::UnsupportedProtocol &&
+      has_valid_sender(state, packet, parsed) && !parsed.is_fragment &&
+      is_answerable(parsed.destination.address)) {
+    send_error_to_vm(state, packet, {.code = kIcmpProtocolUnreachable});
   }
 }
 
-std::uint8_t process_handshake_options(const TranslatorState& state, Packet& packet,
-                                       const ParsedPacket& parsed) {
-  const std::uint32_t mtu = std::min(state.options.tunnel_mtu, kMaxIpv4PacketLength);
-  return process_syn_options(
-      packet.data + parsed.ip_header_length,
-      static_cast<std::uint16_t>(mtu - sizeof(Ipv4Header) - sizeof(TcpHeader)),
-      packet.has_partial_checksum);
-}
-
-bool track_tcp_transition(TranslatorState& state, std::uint32_t flow_index, Direction direction,
-                          Packet& packet, const ParsedPacket& parsed) {
+bool apply_tcp_verdict(TranslatorState& state, std::uint32_t flow_index, TcpVerdict verdict,
+                       const Packet& packet) {
   Flow& flow = state.flows[flow_index];
-  const TcpSegment segment = read_tcp_segment(packet, parsed);
-  const std::uint8_t window_scale =
-      segment.flags & kTcpSyn ? process_handshake_options(state, packet, parsed) : kNoWindowScale;
-  const TcpVerdict verdict = advance_tcp_state(flow, direction, segment, window_scale);
-  if (verdict < TcpVerdict::InexactReset) [[likely]] {
-    flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
-  }
   switch (verdict) {
     case TcpVerdict::Forward:
     case TcpVerdict::InexactReset:
       return true;
     case TcpVerdict::Close:
-      close_flow(state, flow_index, segment.flags & kTcpRst ? FlowEvent::Reset : FlowEvent::Closed);
+      close_flow(state, flow_index,
+                 flow.reset_directions != 0 ? FlowEvent::Reset : FlowEvent::Closed);
       return true;
     case TcpVerdict::Reopen:
       // The transitory timeout applies until a further segment confirms the connection.
       activate_flow(state, flow_index, FlowState::Closing);
       return true;
     case TcpVerdict::LateDuplicate:
-      flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
+      state.record_activity(flow);
       state.count_drop(DropReason::HeldTuple);
       return false;
     case TcpVerdict::StaleConnection:
-      reject_remote_packet(state, packet, parsed);
+      if (ParsedPacket parsed;
+          parse_any_packet({packet.data, packet.length}, parsed) == ParseStatus::Ok) {
+        reject_remote_packet(state, packet, parsed);
+      }
       break;
     case TcpVerdict::OutOfWindow:
       break;

@@ -10,32 +10,10 @@
 #include "agent/nat/translator_state.h"
 #include "agent/nat/types/tcp_state_machine.h"
 #include "packet/parse.h"
+#include "packet/rewrite.h"
+#include "packet/tcp_options.h"
 
 namespace blocknat::nat {
-
-/// What the early stages of a batch have computed for one packet.
-struct PacketContext {
-  Packet* packet;
-  TranslatorState* state;
-  /// A prefetched flow that probably has `key`, or null.
-  Flow* flow;
-  std::uint32_t flow_index;
-  ParseStatus status;
-  /// The packet is plain TCP or UDP, and involves no TTL expiry, fragmentation or offloaded flow.
-  bool is_ordinary;
-  std::uint64_t hash;
-  // In unions, so that an array of contexts is not initialized for each batch.
-  union {
-    FlowKey key;
-  };
-  union {
-    ParsedPacket parsed;
-  };
-
-  PacketContext() {}
-  PacketContext(TranslatorState& owner, Packet& single_packet)
-      : packet(&single_packet), state(&owner), flow(nullptr) {}
-};
 
 template <Direction PacketDirection>
 FlowKey make_packet_key(const Packet& packet, const ParsedPacket& parsed) {
@@ -50,8 +28,20 @@ FlowKey make_packet_key(const Packet& packet, const ParsedPacket& parsed) {
 std::uint32_t find_quoted_flow(TranslatorState& state, Direction direction, const Packet& packet,
                                const ParsedPacket& parsed, ParsedPacket& quoted);
 
-/// Counts a packet whose status is not Ok, and tells a VM that its protocol is unsupported.
-void drop_unparsed_packet(Direction direction, const PacketContext& context);
+/// Counts a packet whose `status` is not Ok, and tells a VM that its protocol is unsupported.
+void drop_unparsed_packet(TranslatorState& state, Direction direction, const Packet& packet,
+                          const ParsedPacket& parsed, ParseStatus status);
+
+/// Parses `packet` and removes its padding. Returns false if it was dropped.
+inline bool parse_or_drop_packet(TranslatorState& state, Direction direction, Packet& packet,
+                                 ParsedPacket& parsed) {
+  const ParseStatus status = parse_packet({packet.data, packet.length}, parsed);
+  packet.length = std::min<std::uint32_t>(packet.length, parsed.total_length);
+  if (status != ParseStatus::Ok) [[unlikely]] {
+    drop_unparsed_packet(state, direction, packet, parsed, status);
+  }
+  return status == ParseStatus::Ok;
+}
 
 /// Returns true if the packet's VM is attached and has the packet's source address.
 inline bool has_valid_sender(const TranslatorState& state, const Packet& packet,
@@ -60,48 +50,16 @@ inline bool has_valid_sender(const TranslatorState& state, const Packet& packet,
          state.vms[packet.vm_index].address == parsed.source.address;
 }
 
-/// Parses the context's packet and hashes its key.
+/// Replaces the private endpoint of `flow` with its public one, or the reverse.
 template <Direction PacketDirection>
-[[gnu::always_inline]] inline void prepare_packet(PacketContext& context) {
-  const TranslatorState& state = *context.state;
-  Packet& packet = *context.packet;
-  const std::span<const std::uint8_t> bytes(packet.data, packet.length);
-  FlowKey key;
-  if (try_parse_plain_packet(bytes, context.parsed)) [[likely]] {
-    key = make_packet_key<PacketDirection>(packet, context.parsed);
-    const auto& ip = view_header<Ipv4Header>(bytes.data());
-    const std::uint32_t outbound_limit =
-        ip.has_dont_fragment() ? state.options.tunnel_mtu : kMaxUnfragmentedLength;
-    context.is_ordinary =
-        ip.ttl > 1 && state.offload == nullptr &&
-        bytes.size() <=
-            (PacketDirection == Direction::Outbound ? outbound_limit : state.options.vm_mtu);
-    context.status = ParseStatus::Ok;
-  } else {
-    context.parsed = {};
-    context.status = parse_any_packet(bytes, context.parsed);
-    key = make_packet_key<PacketDirection>(packet, context.parsed);
-    context.is_ordinary = false;
-  }
-  context.key = key;
-  context.hash = state.flows.hash_key(key);
-  packet.length = std::min<std::uint32_t>(bytes.size(), context.parsed.total_length);
-  packet.should_forward = false;
-}
-
-/// Makes the context's candidate the packet's flow. Returns false if it has none. Earlier packets
-/// of the batch may have created or erased flows since the candidate was found.
-template <Direction PacketDirection>
-[[gnu::always_inline]] inline bool resolve_flow(PacketContext& context) {
-  if (context.flow != nullptr && context.flow->get_key(PacketDirection) == context.key) {
-    return true;
-  }
-  context.flow_index = context.state->flows.find_flow(PacketDirection, context.key, context.hash);
-  if (context.flow_index == kNoIndex) {
-    return false;
-  }
-  context.flow = &context.state->flows[context.flow_index];
-  return true;
+[[gnu::always_inline]] inline void rewrite_packet(const TranslatorState& state, const Flow& flow,
+                                                  Packet& packet, const ParsedPacket& parsed) {
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  constexpr EndpointRole kRole = kIsOutbound ? EndpointRole::Source : EndpointRole::Destination;
+  rewrite_endpoint<kRole>(
+      packet.data, parsed,
+      kIsOutbound ? flow.get_public_endpoint() : state.get_private_endpoint(flow), 1,
+      packet.has_partial_checksum);
 }
 
 /// Sets the outputs of a translated packet, and counts it.
@@ -132,29 +90,48 @@ inline bool is_tcp_syn(const Packet& packet, const ParsedPacket& parsed) {
 }
 
 /// Clamps the MSS of a SYN or SYN-ACK to the tunnel, and returns its window scale option.
-std::uint8_t process_handshake_options(const TranslatorState& state, Packet& packet,
-                                       const ParsedPacket& parsed);
+inline std::uint8_t process_handshake_options(const TranslatorState& state, Packet& packet,
+                                              const ParsedPacket& parsed) {
+  const std::uint32_t mtu = std::min(state.options.tunnel_mtu, kMaxIpv4PacketLength);
+  return process_syn_options(
+      packet.data + parsed.ip_header_length,
+      static_cast<std::uint16_t>(mtu - sizeof(Ipv4Header) - sizeof(TcpHeader)),
+      packet.has_partial_checksum);
+}
 
-/// The TCP part of track_packet.
-bool track_tcp_transition(TranslatorState& state, std::uint32_t flow_index, Direction direction,
-                          Packet& packet, const ParsedPacket& parsed);
+/// Acts on a verdict other than Forward. Returns false if the segment was dropped.
+bool apply_tcp_verdict(TranslatorState& state, std::uint32_t flow_index, TcpVerdict verdict,
+                       const Packet& packet);
 
-/// Validates a packet against its flow and records it. Returns false if it was dropped.
+/// Validates a packet against its flow, which is not offloaded, and records it. Returns false if it
+/// was dropped.
 template <Direction PacketDirection>
 [[gnu::always_inline]] inline bool track_packet(TranslatorState& state, Flow& flow,
                                                 std::uint32_t flow_index, Packet& packet,
                                                 const ParsedPacket& parsed) {
-  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
-  if (flow.is_offloaded) [[unlikely]] {
+  if (parsed.protocol == IpProtocol::Tcp) {
+    const TcpSegment segment = read_tcp_segment(packet, parsed);
+    const std::uint8_t window_scale =
+        segment.flags & kTcpSyn ? process_handshake_options(state, packet, parsed) : kNoWindowScale;
+    if (const TcpVerdict verdict = advance_tcp_state(flow, PacketDirection, segment, window_scale);
+        verdict != TcpVerdict::Forward) [[unlikely]] {
+      return apply_tcp_verdict(state, flow_index, verdict, packet);
+    }
+  } else if (PacketDirection == Direction::Inbound) {
+    flow.state = FlowState::Established;
+  }
+  state.record_activity(flow);
+  return true;
+}
+
+/// Like track_packet for any flow. It takes the flow back from the offload, and offers it again.
+template <Direction PacketDirection>
+bool track_and_offload(TranslatorState& state, Flow& flow, std::uint32_t flow_index, Packet& packet,
+                       const ParsedPacket& parsed) {
+  if (flow.is_offloaded) {
     remove_offloaded_flow(state, flow_index);
   }
-  bool is_accepted = true;
-  if (parsed.protocol == IpProtocol::Tcp) {
-    is_accepted = track_tcp_transition(state, flow_index, PacketDirection, packet, parsed);
-  } else {
-    flow.state = kIsOutbound ? flow.state : FlowState::Established;
-    flow.last_activity_ms = static_cast<std::uint32_t>(state.clock.get_elapsed_ms());
-  }
+  const bool is_accepted = track_packet<PacketDirection>(state, flow, flow_index, packet, parsed);
   if (state.offload != nullptr) {
     install_offloaded_flow(state, flow_index);
   }

@@ -115,6 +115,14 @@ struct alignas(64) TranslatorState {
   BlockState get_block_state(const Flow& flow) const {
     return get_pool(flow).blocks.get_chunk_block(flow.chunk_index).state;
   }
+  Endpoint get_private_endpoint(const Flow& flow) const {
+    return {vms[flow.vm_index].address, flow.private_port};
+  }
+  void record_activity(Flow& flow) const {
+    flow.last_activity_ms = static_cast<std::uint32_t>(clock.get_elapsed_ms());
+  }
+  void prefetch_packet_fields() const { prefetch_range(this, &counters.queued_packets); }
+  void prefetch_flow_fields() const { prefetch_range(&pools, &expiry); }
   std::uint64_t get_tuple_count() const {
     return counters.live_flow_count + counters.held_tuple_count;
   }

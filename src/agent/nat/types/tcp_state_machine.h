@@ -148,14 +148,20 @@ void start_tcp_handshake(Connection& flow, const TcpSegment& syn, uint8_t window
 /// Validates and records any segment but the VM's SYN. The caller makes the transitions to and from
 /// state Closed. `window_scale` matters only for a SYN-ACK.
 template <typename Connection>
-TcpVerdict advance_tcp_state(Connection& flow, Direction direction, TcpSegment segment,
-                             uint8_t window_scale) {
-  if (flow.state == FlowState::Opening) {
-    return advance_opening_state(flow, direction, segment, window_scale);
-  }
+[[gnu::always_inline]] inline TcpVerdict advance_tcp_state(Connection& flow, Direction direction,
+                                                           TcpSegment segment,
+                                                           uint8_t window_scale) {
   const bool is_outbound = direction == Direction::Outbound;
   TcpPeerState& sender = is_outbound ? flow.vm_tcp : flow.remote_tcp;
   TcpPeerState& receiver = is_outbound ? flow.remote_tcp : flow.vm_tcp;
+  if (flow.state == FlowState::Established &&
+      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) [[likely]] {
+    return track_tcp_segment(sender, receiver, segment) ? TcpVerdict::Forward
+                                                        : TcpVerdict::OutOfWindow;
+  }
+  if (flow.state == FlowState::Opening) {
+    return advance_opening_state(flow, direction, segment, window_scale);
+  }
   if (segment.flags & kTcpRst) {
     return handle_reset(flow, direction, sender, receiver, segment.sequence);
   }
