@@ -104,8 +104,8 @@ template <IpProtocol Protocol>
 
 /// Validates the IPv4 header with its checksum and the transport header's length, and fills in
 /// `parsed`. The transport checksum is left to the endpoints.
-[[nodiscard]] inline ParseStatus parse_packet(std::span<const std::uint8_t> packet,
-                                              ParsedPacket& parsed) {
+[[nodiscard, gnu::always_inline]] inline ParseStatus parse_packet(
+    std::span<const std::uint8_t> packet, ParsedPacket& parsed) {
   return try_parse_plain_packet<IpProtocol::Tcp>(packet, parsed) ||
                  try_parse_plain_packet<IpProtocol::Udp>(packet, parsed)
              ? ParseStatus::Ok

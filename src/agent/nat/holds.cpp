@@ -87,7 +87,8 @@ std::size_t expire_holds(TranslatorState& state, std::int64_t tick) {
       [&](const Hold& hold) { __builtin_prefetch(&destinations[hold.destination_index]); },
       [&](const Hold& hold) {
         const Destination& destination = destinations[hold.destination_index];
-        destinations.prefetch_details(hold.destination_index, hold.vm_index);
+        destination.ports.prefetch_word(hold.chunk_index);
+        destinations.prefetch_count(hold.destination_index, hold.vm_index);
         __builtin_prefetch(&state.vms[hold.vm_index]);
         __builtin_prefetch(&state.pools[destination.pool_index].blocks);
         __builtin_prefetch(&state.pools[destination.pool_index].busiest_destination_index);

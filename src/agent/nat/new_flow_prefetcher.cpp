@@ -1,39 +1,75 @@
 #include "agent/nat/new_flow_prefetcher.h"
 
-namespace blocknat::nat {
+#include <array>
 
-void prefetch_new_flows(std::span<FirstPacket> entries) {
-  const auto prefetch_pool = [](FirstPacket& entry) {
-    TranslatorState& state = *entry.state;
+namespace blocknat::nat {
+namespace {
+
+/// A subset of a group. It is built without branches, whose outcomes would be random.
+class Selection {
+ public:
+  void add_if(bool condition, const FirstPacket& entry) {
+    entries_[entry_count_] = &entry;
+    entry_count_ += condition;
+  }
+  std::span<const FirstPacket* const> get_entries() const {
+    return {entries_.data(), entry_count_};
+  }
+
+ private:
+  std::array<const FirstPacket*, kStageWidth> entries_;
+  std::size_t entry_count_ = 0;
+};
+
+void prefetch_pools(std::span<FirstPacket> entries) {
+  for (FirstPacket& entry : entries) {
+    const TranslatorState& state = *entry.state;
     const PoolIndex pool_index = state.vms[entry.packet->vm_index].pool_index;
     entry.pool = &state.pools[pool_index];
     entry.destination_hash =
         state.destinations.hash_key({entry.parsed.destination, pool_index, entry.parsed.protocol});
-    prefetch_range(entry.pool, &entry.pool->config.reuse_delay);
-  };
-  const auto prefetch_bucket = [](const FirstPacket& entry) {
-    entry.pool->blocks.prefetch_lowest_blocks();
-    __builtin_prefetch(entry.state->destinations.get_index().locate_bucket(entry.destination_hash));
+    entry.pool->prefetch_allocation_fields();
+    __builtin_prefetch(state.destinations.get_index().locate_bucket(entry.destination_hash));
+  }
+}
+
+void prefetch_ports(const Selection& known_destinations) {
+  Selection large_destinations;
+  Selection shared_destinations;
+  for (const FirstPacket* entry : known_destinations.get_entries()) {
+    const Destination& destination = entry->state->destinations[entry->destination_index];
+    destination.ports.prefetch_header(entry->pool->blocks);
+    large_destinations.add_if(destination.ports.has_array(), *entry);
+    shared_destinations.add_if(destination.first_vm_index != entry->packet->vm_index, *entry);
+  }
+  for (const FirstPacket* entry : shared_destinations.get_entries()) {
+    entry->state->destinations.prefetch_count(entry->destination_index, entry->packet->vm_index);
+  }
+  for (const FirstPacket* entry : large_destinations.get_entries()) {
+    entry->state->destinations[entry->destination_index].ports.prefetch_open_chunk(
+        entry->pool->blocks);
+  }
+}
+
+}  // namespace
+
+void prefetch_new_flows(std::span<FirstPacket> entries) {
+  prefetch_pools(entries);
+  for (const FirstPacket& entry : entries) {
     entry.state->flows.prefetch_free_entry();
-  };
-  const auto find_destination = [](FirstPacket& entry) {
-    entry.destination_index =
-        entry.state->destinations.get_index().find_candidate(entry.destination_hash);
-  };
-  const auto prefetch_destination = [](const FirstPacket& entry) {
-    if (entry.destination_index == kNoIndex) {
-      entry.state->destinations.prefetch_free_entry();
-    } else {
-      __builtin_prefetch(&entry.state->destinations[entry.destination_index]);
-    }
-  };
-  const auto prefetch_ports = [](const FirstPacket& entry) {
-    if (entry.destination_index != kNoIndex) {
-      entry.state->destinations.prefetch_details(entry.destination_index, entry.packet->vm_index);
-    }
-  };
-  run_stages(entries, prefetch_pool, prefetch_bucket, find_destination, prefetch_destination,
-             prefetch_ports);
+  }
+  Selection known_destinations;
+  for (FirstPacket& entry : entries) {
+    const DestinationTable& destinations = entry.state->destinations;
+    entry.destination_index = destinations.get_index().guess_index(entry.destination_hash);
+    const bool is_known = entry.destination_index != kNoIndex;
+    known_destinations.add_if(is_known, entry);
+    const std::uint32_t next_index = destinations.get_next_index();
+    __builtin_prefetch(
+        &destinations[__builtin_unpredictable(is_known) ? entry.destination_index : next_index]);
+    entry.pool->blocks.prefetch_open_chunk({});
+  }
+  prefetch_ports(known_destinations);
 }
 
 }  // namespace blocknat::nat

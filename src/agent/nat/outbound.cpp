@@ -239,12 +239,15 @@ class GeneralPath {
   /// Translates the deferred packets, in their order.
   void finish_group() {
     prefetch_new_flows({first_packets_.data(), first_packets_.size()});
+    boost::container::static_vector<FlowTable*, kStageWidth> tables;
     for (const FirstPacket& entry : first_packets_) {
+      if (!entry.state->flows.has_deferred_insertions()) {
+        tables.push_back(&entry.state->flows);
+      }
       translate_or_queue(entry);
     }
-    for (const FirstPacket& entry : first_packets_) {
-      entry.state->flows.flush_insertions();
-    }
+    std::ranges::for_each(tables, &FlowTable::prefetch_insertions);
+    std::ranges::for_each(tables, &FlowTable::flush_insertions);
     first_packets_.clear();
   }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "agent/nat/lease_management.h"
 #include "agent/nat/offload_sync.h"
@@ -68,24 +67,11 @@ std::uint32_t choose_chunk(const Pool& pool, Destination& destination, const Vm&
              : chunk_index;
 }
 
-/// Returns the index of a uniformly chosen set bit of the nonzero `word`.
+/// Returns the index of the first set bit of the nonzero `word` from a random position, with
+/// wraparound (RFC 6056, algorithm 1).
 std::uint8_t choose_set_bit(std::uint64_t word, Random& random) {
-  constexpr std::uint64_t kLowBits = 0x0101010101010101;
-  constexpr std::uint64_t kHighBits = 0x8080808080808080;
-  // Each byte of `prefix_counts` is the number of set bits up to and including that byte.
-  std::uint64_t counts = word - (word >> 1 & 0x5555555555555555);
-  counts = (counts & 0x3333333333333333) + (counts >> 2 & 0x3333333333333333);
-  const std::uint64_t prefix_counts = ((counts + (counts >> 4)) & 0x0f0f0f0f0f0f0f0f) * kLowBits;
-  const auto find_byte_above = [](std::uint64_t bytes, std::uint64_t value) {
-    return std::countr_zero(((bytes | kHighBits) - (value + 1) * kLowBits) & kHighBits) / 8;
-  };
-  const std::uint64_t rank = random.draw_below(prefix_counts >> 56);
-  const int shift = find_byte_above(prefix_counts, rank) * 8;
-  // The same again, with each bit of the chosen byte spread to a byte of its own.
-  const std::uint64_t spread = ((word >> shift & 0xff) * kLowBits) & 0x8040201008040201;
-  const std::uint64_t bits = ((spread + 0x7f7f7f7f7f7f7f7f) & kHighBits) >> 7;
-  return static_cast<std::uint8_t>(
-      shift + find_byte_above(bits * kLowBits, rank - (prefix_counts << 8 >> shift & 0xff)));
+  const auto start = static_cast<int>(random() % 64);
+  return static_cast<std::uint8_t>((start + std::countr_zero(std::rotr(word, start))) % 64);
 }
 
 /// If stray packets recently arrived for the free tuple, starts a hold on it and returns true.
@@ -151,7 +137,8 @@ tl::expected<Tuple, RefusalReason> allocate_tuple(TranslatorState& state, VmInde
     const PortPosition position{static_cast<std::uint16_t>(chunk_index),
                                 choose_set_bit(free_ports, state.random)};
     if (!hold_if_stray(state, key, index, position)) {
-      const Tuple tuple = reserve_tuple(state, vm_index, key, index, position);
+      Tuple tuple;
+      [[clang::always_inline]] tuple = reserve_tuple(state, vm_index, key, index, position);
       record_allocation(state, pool, vm_index, tuple, port_demand + 1);
       return tuple;
     }
@@ -212,7 +199,7 @@ void refresh_busiest_destination(const TranslatorState& state, Pool& pool) {
                : state.destinations[index].excess_count;
   };
   std::erase_if(indexes, [&](std::uint32_t index) { return get_excess(index) == 0; });
-  boost::sort::pdqsort(indexes.begin(), indexes.end());
+  std::ranges::sort(indexes);
   indexes.erase(std::unique(indexes.begin(), indexes.end()), indexes.end());
   std::uint32_t max_excess = get_excess(pool.busiest_destination_index);
   for (const std::uint32_t index : indexes) {

@@ -35,6 +35,7 @@ struct alignas(64) Vm {
   Ipv4Address public_address;
   PoolIndex pool_index = 0;
   bool is_attached = false;
+  bool flow_log = false;
   /// 0 after removal, so that the remaining holds do not count against a neighbour's floor.
   std::uint32_t floor = 0;
   std::uint32_t live_flow_count = 0;
@@ -47,7 +48,7 @@ struct alignas(64) Vm {
   /// At most the shortest timeout of a live flow.
   std::uint16_t live_timer_ms = 0;
   std::uint16_t closed_timer_ms = 0;
-  bool flow_log = false;
+  std::uint32_t reuse_delay_ms = 0;
 };
 
 /// A first packet that waits for a grant.
@@ -61,6 +62,8 @@ struct PendingPacket {
 /// One gateway's ports on this host. A removed gateway keeps its entry until its last release.
 struct alignas(64) Pool {
   explicit Pool(const GatewayConfig& gateway) : blocks(gateway.block_size), config(gateway) {}
+
+  void prefetch_allocation_fields() const { prefetch_range(this, &config.reuse_delay); }
 
   BlockSet blocks;
   /// The sum of the floors of the attached VMs.
@@ -160,7 +163,7 @@ struct alignas(64) TranslatorState {
   FlowTable flows;
   TranslatorCounters counters;
 
-  std::vector<Pool> pools;
+  alignas(64) std::vector<Pool> pools;
   Random random;
 
   DestinationTable destinations;

@@ -42,53 +42,52 @@ void BlockSet::set_block_state(std::uint32_t slot, BlockState state) {
   }
 }
 
-void BlockSet::set_usable(std::uint32_t slot, bool is_usable) {
-  const Block& block = blocks_[slot];
-  auto entry = std::ranges::find(addresses_, block.address, &AddressChunks::address);
-  if (entry == addresses_.end()) {
-    entry = addresses_.insert(entry, {.address = block.address});
+void BlockSet::toggle_chunk(Ipv4Address address, std::uint32_t chunk_index) {
+  const auto get_key = [](const ChunkGroup& group) {
+    return std::pair(group.address, group.group_index);
+  };
+  const ChunkGroup empty_group{address, chunk_index / 64};
+  auto group = std::ranges::lower_bound(groups_, get_key(empty_group), {}, get_key);
+  if (group == groups_.end() || get_key(*group) != get_key(empty_group)) {
+    group = groups_.insert(group, empty_group);
   }
-  const std::uint32_t end_chunk = (slot + 1) << chunks_per_block_log2_;
-  entry->usable_chunks.resize(
-      std::max<std::size_t>(entry->usable_chunks.size(), (end_chunk + 63) / 64));
-  for (std::uint32_t chunk = slot << chunks_per_block_log2_; chunk < end_chunk; ++chunk) {
-    entry->usable_chunks[chunk / 64] ^= std::uint64_t{1} << chunk % 64;
-  }
-  entry->block_count += is_usable ? 1 : -1;
-  usable_block_count_ += is_usable ? 1 : -1;
-  version_ += block.tuple_count != 0;
-  if (entry->block_count == 0) {
-    addresses_.erase(entry);
+  group->usable_chunks ^= std::uint64_t{1} << chunk_index % 64;
+  if (group->usable_chunks == 0) {
+    groups_.erase(group);
   }
 }
 
-std::uint32_t BlockSet::AddressChunks::find_open_chunk(
-    std::span<const std::uint64_t> full_chunks) const {
-  for (std::uint32_t word = 0; word < usable_chunks.size(); ++word) {
-    const std::uint64_t full = word < full_chunks.size() ? full_chunks[word] : 0;
-    if (const std::uint64_t open = usable_chunks[word] & ~full; open != 0) {
-      return word * 64 + std::countr_zero(open);
+void BlockSet::set_usable(std::uint32_t slot, bool is_usable) {
+  const Block& block = blocks_[slot];
+  const std::uint32_t end_chunk = (slot + 1) << chunks_per_block_log2_;
+  for (std::uint32_t chunk = slot << chunks_per_block_log2_; chunk < end_chunk; ++chunk) {
+    toggle_chunk(kAnyAddress, chunk);
+    toggle_chunk(block.address, chunk);
+  }
+  usable_block_count_ += is_usable ? 1 : -1;
+  version_ += block.tuple_count != 0;
+  const std::uint32_t lowest_chunk = find_chunk_on_address(kAnyAddress, {});
+  lowest_group_ = lowest_chunk == kNoChunk
+                      ? ChunkGroup{}
+                      : *std::ranges::lower_bound(groups_, get_chunk_block(lowest_chunk).address,
+                                                  {}, &ChunkGroup::address);
+}
+
+std::uint32_t BlockSet::find_chunk_on_address(Ipv4Address address,
+                                              std::span<const std::uint64_t> full_chunks) const {
+  for (auto group = std::ranges::lower_bound(groups_, address, {}, &ChunkGroup::address);
+       group != groups_.end() && group->address == address; ++group) {
+    if (const std::uint32_t chunk_index = group->find_open_chunk(full_chunks);
+        chunk_index != kNoChunk) {
+      return chunk_index;
     }
   }
   return kNoChunk;
 }
 
-std::uint32_t BlockSet::find_open_chunk(Ipv4Address preferred_address,
-                                        std::span<const std::uint64_t> full_chunks) const {
-  const auto preferred = std::ranges::find(addresses_, preferred_address, &AddressChunks::address);
-  std::uint32_t chunk_index =
-      preferred == addresses_.end() ? kNoChunk : preferred->find_open_chunk(full_chunks);
-  for (auto entry = addresses_.begin(); chunk_index == kNoChunk && entry != addresses_.end();
-       ++entry) {
-    if (entry != preferred) {
-      chunk_index = entry->find_open_chunk(full_chunks);
-    }
-  }
-  return chunk_index;
-}
-
 bool BlockSet::has_usable_address(Ipv4Address address) const {
-  return std::ranges::find(addresses_, address, &AddressChunks::address) != addresses_.end();
+  return address != kAnyAddress &&
+         std::ranges::binary_search(groups_, address, {}, &ChunkGroup::address);
 }
 
 }  // namespace blocknat::nat

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -25,7 +26,7 @@ enum class BlockState : std::uint8_t {
   Withdrawn,
 };
 
-struct Block {
+struct alignas(32) Block {
   LeaseId lease_id;
   Ipv4Address address;
   /// Live flows and held tuples.
@@ -54,15 +55,27 @@ class BlockSet {
   /// Returns the lowest usable chunk whose bit in `full_chunks` is clear or absent, on
   /// `preferred_address` if it has one, or kNoChunk. It tests 64 chunks at a time.
   std::uint32_t find_open_chunk(Ipv4Address preferred_address,
-                                std::span<const std::uint64_t> full_chunks) const;
+                                std::span<const std::uint64_t> full_chunks) const {
+    if (lowest_group_.address == preferred_address) [[likely]] {
+      if (const std::uint32_t chunk_index = lowest_group_.find_open_chunk(full_chunks);
+          chunk_index != kNoChunk) [[likely]] {
+        return chunk_index;
+      }
+    }
+    const std::uint32_t chunk_index = find_chunk_on_address(preferred_address, full_chunks);
+    return chunk_index != kNoChunk ? chunk_index : find_chunk_on_address(kAnyAddress, full_chunks);
+  }
 
   bool has_usable_address(Ipv4Address address) const;
 
-  /// Prefetches the blocks that most ports come from, without a branch on their number.
-  void prefetch_lowest_blocks() const {
-    for (const std::size_t slot : {0, 2, 4}) {
-      __builtin_prefetch(blocks_.data() + std::min(slot, blocks_.size()));
+  /// Prefetches the block of the chunk that find_open_chunk probably returns, and returns that
+  /// chunk.
+  std::uint32_t prefetch_open_chunk(std::span<const std::uint64_t> full_chunks) const {
+    const std::uint32_t chunk_index = lowest_group_.find_open_chunk(full_chunks);
+    if (chunk_index != kNoChunk) {
+      __builtin_prefetch(&get_chunk_block(chunk_index));
     }
+    return chunk_index;
   }
 
   std::span<const Block> get_blocks() const { return blocks_; }
@@ -75,6 +88,9 @@ class BlockSet {
   }
   const Block& get_chunk_block(std::uint32_t chunk_index) const {
     return blocks_[chunk_index >> chunks_per_block_log2_];
+  }
+  bool is_chunk_usable(std::uint32_t chunk_index) const {
+    return get_chunk_block(chunk_index).state == BlockState::Usable;
   }
   Endpoint get_endpoint(PortPosition position) const {
     const Block& block = get_chunk_block(position.chunk_index);
@@ -109,15 +125,24 @@ class BlockSet {
   std::uint32_t get_version() const { return version_; }
 
  private:
-  struct AddressChunks {
+  /// The usable chunks of one address among 64 consecutive chunk indexes.
+  struct ChunkGroup {
     Ipv4Address address;
-    std::uint32_t block_count = 0;
-    /// One bit per chunk index.
-    boost::container::small_vector<std::uint64_t, 1> usable_chunks = {};
+    std::uint32_t group_index = 0;
+    std::uint64_t usable_chunks = 0;
 
-    std::uint32_t find_open_chunk(std::span<const std::uint64_t> full_chunks) const;
+    std::uint32_t find_open_chunk(std::span<const std::uint64_t> full_chunks) const {
+      const std::uint64_t open_chunks =
+          usable_chunks & ~(group_index < full_chunks.size() ? full_chunks[group_index] : 0);
+      return open_chunks == 0 ? kNoChunk : group_index * 64 + std::countr_zero(open_chunks);
+    }
   };
+  /// The groups with this address list the usable chunks of all addresses.
+  static constexpr Ipv4Address kAnyAddress{};
 
+  std::uint32_t find_chunk_on_address(Ipv4Address address,
+                                      std::span<const std::uint64_t> full_chunks) const;
+  void toggle_chunk(Ipv4Address address, std::uint32_t chunk_index);
   void set_usable(std::uint32_t slot, bool is_usable);
 
   std::uint32_t block_size_;
@@ -127,7 +152,10 @@ class BlockSet {
   std::uint32_t recalled_block_count_ = 0;
   std::uint32_t version_ = 1;
   std::vector<Block> blocks_;
-  boost::container::small_vector<AddressChunks, 1> addresses_;
+  /// A copy of the group of the lowest usable chunk, from which most ports come.
+  ChunkGroup lowest_group_;
+  /// Sorted by address and group index. None is empty.
+  std::vector<ChunkGroup> groups_;
 };
 
 }  // namespace blocknat::nat

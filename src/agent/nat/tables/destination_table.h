@@ -73,27 +73,25 @@ class DestinationTable {
   const HashIndex& get_index() const { return index_; }
 
   /// Returns the index of the destination, or kNoIndex.
-  std::uint32_t find_destination(const DestinationKey& key) const {
+  [[gnu::always_inline]] std::uint32_t find_destination(const DestinationKey& key) const {
     return index_.find_index(
         hash_key(key), [&](std::uint32_t index) { return destinations_[index].get_key() == key; });
   }
 
-  /// Prefetches the bitmap words and the VM's count, if they are stored outside the record.
-  void prefetch_details(std::uint32_t index, VmIndex vm_index) const {
-    destinations_[index].ports.prefetch_words();
+  /// Prefetches the VM's count, if it is stored outside the record.
+  void prefetch_count(std::uint32_t index, VmIndex vm_index) const {
     if (destinations_[index].first_vm_index != vm_index) {
       __builtin_prefetch(other_vm_counts_.locate_entry({index, vm_index}));
     }
   }
-  void prefetch_free_entry() const {
-    __builtin_prefetch(&destinations_[destinations_.get_next_index()]);
-  }
+  std::uint32_t get_next_index() const { return destinations_.get_next_index(); }
 
   std::uint32_t insert_destination(const DestinationKey& key, VmIndex first_vm_index);
   /// The destination has no tuples.
   void erase_destination(std::uint32_t index);
 
-  std::uint32_t get_vm_tuple_count(std::uint32_t index, VmIndex vm_index) const {
+  [[gnu::always_inline]] std::uint32_t get_vm_tuple_count(std::uint32_t index,
+                                                          VmIndex vm_index) const {
     const Destination& destination = destinations_[index];
     const std::uint32_t inline_count =
         destination.first_vm_index == vm_index ? destination.first_vm_tuple_count : 0;
@@ -134,5 +132,36 @@ class DestinationTable {
   Slab<Destination, &Destination::remote_address> destinations_;
   PagedMap<CountKey, std::uint32_t, CountKeyHasher> other_vm_counts_;
 };
+
+[[gnu::always_inline]] inline void DestinationTable::increment_counts(std::uint32_t index,
+                                                                      VmIndex vm_index,
+                                                                      std::uint32_t floor) {
+  Destination& destination = destinations_[index];
+  const bool is_first_vm = destination.first_vm_index == vm_index;
+  const std::uint32_t vm_tuple_count =
+      is_first_vm && destination.first_vm_tuple_count != UINT16_MAX
+          ? ++destination.first_vm_tuple_count
+          : ++other_vm_counts_[{index, vm_index}] + (is_first_vm ? UINT16_MAX : 0);
+  ++destination.tuple_count;
+  destination.excess_count += vm_tuple_count > floor;
+}
+
+[[gnu::always_inline]] inline void DestinationTable::decrement_counts(std::uint32_t index,
+                                                                      VmIndex vm_index,
+                                                                      std::uint32_t floor) {
+  Destination& destination = destinations_[index];
+  const bool is_first_vm = destination.first_vm_index == vm_index;
+  std::uint32_t previous_count = is_first_vm ? destination.first_vm_tuple_count : 0;
+  std::uint32_t* const other_count = is_first_vm && previous_count != UINT16_MAX
+                                         ? nullptr
+                                         : other_vm_counts_.find_value({index, vm_index});
+  if (other_count == nullptr) {
+    --destination.first_vm_tuple_count;
+  } else if (previous_count += *other_count; --*other_count == 0) {
+    other_vm_counts_.erase_key({index, vm_index});
+  }
+  --destination.tuple_count;
+  destination.excess_count -= previous_count > floor;
+}
 
 }  // namespace blocknat::nat

@@ -5,7 +5,9 @@
 namespace blocknat::nat {
 
 void FlowTable::erase_flow(std::uint32_t index) {
-  flush_insertions();
+  if (has_deferred_insertions()) [[unlikely]] {
+    flush_insertions();
+  }
   Flow& flow = flows_[index];
   outbound_index_.erase_index(hash_key(flow.get_key(Direction::Outbound)), index);
   inbound_index_.erase_index(hash_key(flow.get_key(Direction::Inbound)), index);

@@ -99,29 +99,34 @@ class FlowTable {
   }
 
   /// Returns the index of the flow with `key`, or kNoIndex. `hash` is hash_key(key).
-  std::uint32_t find_flow(Direction direction, const FlowKey& key, std::uint64_t hash) const {
+  [[gnu::always_inline]] std::uint32_t find_flow(Direction direction, const FlowKey& key,
+                                                 std::uint64_t hash) const {
     return get_index(direction).find_index(
         hash, [&](std::uint32_t index) { return flows_[index].get_key(direction) == key; });
   }
-  std::uint32_t find_flow(Direction direction, const FlowKey& key) const {
+  [[gnu::always_inline]] std::uint32_t find_flow(Direction direction, const FlowKey& key) const {
     return find_flow(direction, key, hash_key(key));
   }
 
   /// Adds a flow and returns its index. Inbound lookups find it only after flush_insertions,
-  /// which gives the prefetch of its inbound bucket time to complete.
+  /// which gives prefetch_insertions time to complete.
   [[gnu::always_inline]] std::uint32_t insert_flow(const Flow& flow) {
     const std::uint32_t index = flows_.allocate_index();
     if (index + 1 == timers_.get_size()) [[unlikely]] {
       timers_.append_page();
     }
-    const std::uint64_t inbound_hash = hash_key(flow.get_key(Direction::Inbound));
-    __builtin_prefetch(inbound_index_.locate_bucket(inbound_hash));
-    index_flow<Direction::Outbound>(hash_key(flow.get_key(Direction::Outbound)), index);
-    deferred_insertions_.emplace_back(inbound_hash, index);
     flows_[index] = flow;
+    index_flow<Direction::Outbound>(hash_key(flow.get_key(Direction::Outbound)), index);
+    deferred_insertions_.emplace_back(hash_key(flow.get_key(Direction::Inbound)), index);
     return index;
   }
 
+  bool has_deferred_insertions() const { return !deferred_insertions_.empty(); }
+  void prefetch_insertions() const {
+    for (const auto& [hash, index] : deferred_insertions_) {
+      __builtin_prefetch(inbound_index_.locate_bucket(hash));
+    }
+  }
   void flush_insertions() {
     for (const auto& [hash, index] : deferred_insertions_) {
       index_flow<Direction::Inbound>(hash, index);
@@ -130,10 +135,9 @@ class FlowTable {
   }
 
   void prefetch_timer(std::uint32_t index) const { __builtin_prefetch(&timers_[index]); }
-  /// Prefetches what the next insert_flow writes.
-  void prefetch_free_entry() const {
-    __builtin_prefetch(&flows_[flows_.get_next_index()]);
-    prefetch_timer(flows_.get_next_index());
+  /// Prefetches for one more insert_flow than at the last call.
+  void prefetch_free_entry() {
+    prefetch_timer(flows_.prefetch_free_record());
     __builtin_prefetch(deferred_insertions_.data());
   }
   void prefetch_buckets(const Flow& flow) const {

@@ -39,6 +39,14 @@ class HashIndex {
     return find_index(hash, [](std::uint32_t) { return true; });
   }
 
+  /// Like find_candidate without a branch. It misses the few entries outside their first bucket.
+  std::uint32_t guess_index(std::uint64_t hash) const {
+    const Bucket& bucket = pages_.find_page(hash)[get_home_position(hash)];
+    const std::uint32_t slots = bucket.match_tag(get_tag(hash));
+    return bucket.indexes[std::countr_zero(slots | 1U << (kSlotCount - 1))] |
+           kNoIndex * (slots == 0);
+  }
+
   /// Returns an index that was inserted with `hash` and satisfies `is_match`, or kNoIndex.
   template <typename Predicate>
   [[gnu::always_inline]] std::uint32_t find_index(std::uint64_t hash, Predicate is_match) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -36,33 +37,33 @@ template <typename Page, std::uint32_t SplitLoad>
 class HashPages {
  public:
   HashPages() {
-    pages_.append_page();
-    directory_.push_back(&pages_[0]);
+    pages_->append_page();
+    directory_.push_back(&(*pages_)[0]);
   }
 
   Page& find_page(std::uint64_t hash) const { return *directory_[hash >> 32 & directory_mask_]; }
   Page& get_page(std::uint32_t page_index) const { return *directory_[page_index]; }
-  std::uint32_t get_page_count() const { return pages_.get_size(); }
+  std::uint32_t get_page_count() const { return pages_->get_size(); }
 
   bool needs_split(std::uint32_t entry_count) const { return entry_count > split_threshold_; }
 
   /// Divides the hashes of one page between it and a new last page. Both are then empty, and the
   /// caller inserts the entries of the returned copy again.
   Page split_page() {
-    const std::uint32_t page_count = pages_.get_size();
+    const std::uint32_t page_count = pages_->get_size();
     if (page_count == directory_.size()) {
       directory_.resize(2 * directory_.size());
       std::copy_n(directory_.begin(), page_count, directory_.begin() + page_count);
       directory_mask_ = 2 * page_count - 1;
     }
-    pages_.append_page();
+    pages_->append_page();
     split_threshold_ = page_count == directory_mask_ ? (page_count + 1) * SplitLoad
                                                      : split_threshold_ + SplitLoad / 4;
-    return std::exchange(*std::exchange(directory_[page_count], &pages_[page_count]), {});
+    return std::exchange(*std::exchange(directory_[page_count], &(*pages_)[page_count]), {});
   }
 
   std::size_t get_memory_usage() const {
-    return pages_.get_memory_usage() + directory_.capacity() * sizeof(void*);
+    return pages_->get_memory_usage() + directory_.capacity() * sizeof(void*);
   }
 
  private:
@@ -72,7 +73,8 @@ class HashPages {
   std::vector<Page*> directory_;
   std::uint32_t directory_mask_ = 0;
   std::uint32_t split_threshold_ = SplitLoad;
-  PagedArray<Page> pages_;
+  /// Out of line, because lookups do not read it and many tables share a few cache lines.
+  std::unique_ptr<PagedArray<Page>> pages_ = std::make_unique<PagedArray<Page>>();
 };
 
 }  // namespace blocknat::nat

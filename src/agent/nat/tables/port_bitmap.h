@@ -5,6 +5,7 @@
 #include <span>
 
 #include "agent/nat/tables/block_set.h"
+#include "base/check.h"
 
 namespace blocknat::nat {
 
@@ -51,10 +52,22 @@ class PortBitmap {
     }
   }
 
-  void prefetch_words() const {
+  bool has_array() const { return has_array_; }
+  /// Prefetches the start of the array, or else the block of the inline word.
+  void prefetch_header(const BlockSet& blocks) const {
+    __builtin_prefetch(has_array_ ? static_cast<const void*>(array_)
+                                  : &blocks.get_chunk_block(inline_chunk_index_));
+  }
+  /// Prefetches the block and the word that the next allocation probably uses. Needs an array.
+  void prefetch_open_chunk(const BlockSet& blocks) const {
+    const std::uint32_t chunk_index = blocks.prefetch_open_chunk(array_->get_full_chunks());
+    __builtin_prefetch(array_->get_words() + std::min(chunk_index, array_->chunk_capacity));
+  }
+  /// Prefetches what clear_port reads, without reading the array. Exact up to 64 chunks.
+  void prefetch_word(std::uint32_t chunk_index) const {
     if (has_array_) {
       __builtin_prefetch(array_);
-      __builtin_prefetch(reinterpret_cast<const std::byte*>(array_) + 64);
+      __builtin_prefetch(reinterpret_cast<const std::byte*>(array_) + Array::get_size(chunk_index));
     }
   }
 
@@ -89,5 +102,59 @@ class PortBitmap {
   std::uint16_t inline_chunk_index_ = 0;
   bool has_array_ = false;
 };
+
+[[gnu::always_inline]] inline void PortBitmap::Array::store_word(std::uint32_t chunk_index,
+                                                                 std::uint64_t word,
+                                                                 std::uint64_t chunk_mask) {
+  std::uint64_t& full_chunks = get_full_chunks()[chunk_index / 64];
+  full_chunks = (full_chunks & ~(std::uint64_t{1} << chunk_index % 64)) |
+                std::uint64_t{word == chunk_mask} << chunk_index % 64;
+  get_words()[chunk_index] = word;
+}
+
+[[gnu::always_inline]] inline void PortBitmap::set_port(PortPosition position,
+                                                        const BlockSet& blocks) {
+  const std::uint32_t chunk_index = position.chunk_index;
+  const std::uint64_t bit = std::uint64_t{1} << position.bit_index;
+  const std::uint64_t word = get_word(chunk_index);
+  BLOCKNAT_CHECK((word & bit) == 0);  // P2
+  if (!has_array_ && (inline_word_ == 0 || inline_chunk_index_ == chunk_index)) {
+    inline_chunk_index_ = position.chunk_index;
+    inline_word_ = word | bit;
+    return;
+  }
+  if (!has_array_ || chunk_index >= array_->chunk_capacity) {
+    grow_array(chunk_index, blocks);
+  }
+  array_->store_word(chunk_index, word | bit, blocks.get_chunk_mask());
+  array_->unusable_port_count += !blocks.is_chunk_usable(chunk_index);
+}
+
+[[gnu::always_inline]] inline void PortBitmap::clear_port(PortPosition position,
+                                                          const BlockSet& blocks) {
+  const std::uint64_t bit = std::uint64_t{1} << position.bit_index;
+  const std::uint64_t word = get_word(position.chunk_index);
+  BLOCKNAT_CHECK((word & bit) != 0);
+  if (!has_array_) {
+    inline_word_ = word & ~bit;
+    return;
+  }
+  array_->store_word(position.chunk_index, word & ~bit, blocks.get_chunk_mask());
+  array_->unusable_port_count -= !blocks.is_chunk_usable(position.chunk_index);
+}
+
+[[gnu::always_inline]] inline std::uint32_t PortBitmap::find_open_chunk(
+    const BlockSet& blocks, Ipv4Address preferred_address) {
+  if (!has_array_) {
+    if (inline_word_ != blocks.get_chunk_mask()) {
+      const bool can_stay_inline =
+          inline_word_ != 0 && blocks.is_chunk_usable(inline_chunk_index_) &&
+          blocks.get_chunk_block(inline_chunk_index_).address == preferred_address;
+      return can_stay_inline ? inline_chunk_index_ : blocks.find_open_chunk(preferred_address, {});
+    }
+    grow_array(inline_chunk_index_, blocks);
+  }
+  return blocks.find_open_chunk(preferred_address, array_->get_full_chunks());
+}
 
 }  // namespace blocknat::nat

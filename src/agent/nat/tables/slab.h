@@ -25,11 +25,25 @@ class Slab {
     return free_count_ == 0 ? index_limit_ : free_lists_[(free_count_ - 1) % kFreeListCount];
   }
 
+  /// Announces one more allocation of a series, prefetches its record, and returns its probable
+  /// index. Past kFreeListCount allocations, allocate_index prefetches instead.
+  std::uint32_t prefetch_free_record() {
+    prefetch_count_ = std::exchange(has_allocated_, false) ? 1 : prefetch_count_ + 1;
+    const std::uint32_t index = free_count_ < prefetch_count_
+                                    ? index_limit_
+                                    : free_lists_[(free_count_ - prefetch_count_) % kFreeListCount];
+    __builtin_prefetch(&records_[index]);
+    return index;
+  }
+
   [[gnu::always_inline]] std::uint32_t allocate_index() {
+    has_allocated_ = true;
     if (free_count_ != 0) {
       std::uint32_t& head = free_lists_[--free_count_ % kFreeListCount];
       const std::uint32_t index = std::exchange(head, records_[head].*Link);
-      __builtin_prefetch(&records_[head]);
+      if (prefetch_count_ > kFreeListCount) {
+        __builtin_prefetch(&records_[head]);
+      }
       return index;
     }
     if (index_limit_ + 1 == records_.get_size()) [[unlikely]] {
@@ -55,6 +69,8 @@ class Slab {
   std::uint32_t index_limit_ = 0;
   std::uint32_t free_count_ = 0;
   std::array<std::uint32_t, kFreeListCount> free_lists_{};
+  std::uint32_t prefetch_count_ = 0;
+  bool has_allocated_ = false;
 };
 
 }  // namespace blocknat::nat
