@@ -61,7 +61,8 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
   pthread_setname_np(pthread_self(), "border-worker");
   MonotonicTime next_tick_time;
   while (!stop_token.stop_requested()) {
-    const bool has_backlog = forward_batch(next_tick_time, batch_interval > 0s ? kMaxReadsPerBundledBatch : 1);
+    const bool has_backlog =
+        forward_batch(next_tick_time, batch_interval > 0s ? kMaxReadsPerBundledBatch : 1);
     if (batch_time_ >= next_tick_time) {
       next_tick_time = batch_time_ + kTickInterval;
       if (is_primary) {

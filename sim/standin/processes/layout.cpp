@@ -69,8 +69,10 @@ std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
   for (const TrafficClass& traffic_class : plan.scenario.classes) {
     rate += traffic_class.rate;
   }
-  const double datagram_rate = std::min(rate * kUnbundledDatagramsPerConnection, static_cast<double>(peer_count) * kMaxDatagramRatePerPeer);
-  const double count = std::ceil(rate / kConnectionRatePerWorker + datagram_rate / kDatagramRatePerWorker);
+  const double datagram_rate = std::min(rate * kUnbundledDatagramsPerConnection,
+                                        static_cast<double>(peer_count) * kMaxDatagramRatePerPeer);
+  const double count =
+      std::ceil(rate / kConnectionRatePerWorker + datagram_rate / kDatagramRatePerWorker);
   return std::max(1.0, std::min<double>(count, std::thread::hardware_concurrency() / 5.0));
 }
 
@@ -84,8 +86,7 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
     }
   };
   const auto make_workers = [&](AddressGroup group, std::uint32_t count, std::size_t peer_count) {
-    std::vector<WorkerSpec> workers(count != 0 ? count
-                                               : choose_worker_count(plan, peer_count));
+    std::vector<WorkerSpec> workers(count != 0 ? count : choose_worker_count(plan, peer_count));
     for (std::size_t index = 0; index < workers.size(); ++index) {
       workers[index].endpoint = {get_address(group, index), kLinkPort};
     }
@@ -95,7 +96,8 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
   assign_nodes(layout.controllers, AddressGroup::Controller);
   assign_nodes(layout.borders, AddressGroup::Border);
   assign_nodes(layout.agents, AddressGroup::Host);
-  layout.vm_workers = make_workers(AddressGroup::VmWorker, settings.vm_worker_count, layout.agents.size());
+  layout.vm_workers =
+      make_workers(AddressGroup::VmWorker, settings.vm_worker_count, layout.agents.size());
   layout.internet_workers =
       make_workers(AddressGroup::Router, settings.internet_worker_count, layout.borders.size());
   // One worker per agent process makes the largest bundles, if the processes divide evenly.
