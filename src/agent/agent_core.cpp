@@ -42,13 +42,8 @@ void AgentCore::handle_session_close(HostIndex host_index, MonotonicTime current
 void AgentCore::handle_update(HostIndex host_index, const proto::AgentUpdate& update,
                               MonotonicTime current_time) {
   begin_event(current_time);
-  HostAgent& host = *hosts_.at(host_index);
-  const HostId previous_id = host.get_host_id();
-  host.handle_update(update, current_time);
-  if (host.get_host_id() != previous_id) {
-    host_indexes_.erase(previous_id);
-    host_indexes_[host.get_host_id()] = host_index;
-  }
+  hosts_.at(host_index)->handle_update(update, current_time);
+  index_host(host_index);
   run_host(host_index, current_time);
   finish_event(current_time);
 }
@@ -142,9 +137,7 @@ Status AgentCore::import_state(const proto::HandoverState& state, MonotonicTime 
   for (HostIndex index = 0; index < hosts_.size(); ++index) {
     BLOCKNAT_RETURN_IF_ERROR(
         hosts_[index]->import_state(state.hosts(static_cast<int>(index)), current_time));
-    if (hosts_[index]->get_host_id().is_valid()) {
-      host_indexes_[hosts_[index]->get_host_id()] = index;
-    }
+    index_host(index);
     schedule_host(index, last_event_time_);
   }
   apply_border_changes(current_time);
@@ -196,6 +189,15 @@ void AgentCore::run_host(HostIndex host_index, MonotonicTime current_time) {
   apply_border_changes(current_time);
   hosts_[host_index]->handle_timeout(current_time);
   schedule_host(host_index, hosts_[host_index]->get_next_deadline());
+}
+
+void AgentCore::index_host(HostIndex host_index) {
+  const HostId host_id = hosts_[host_index]->get_host_id();
+  if (const HostId previous_id = std::exchange(host_slots_[host_index].host_id, host_id);
+      previous_id != host_id) {
+    host_indexes_.erase(previous_id);
+    host_indexes_[host_id] = host_index;
+  }
 }
 
 void AgentCore::schedule_host(HostIndex host_index, MonotonicTime deadline) {

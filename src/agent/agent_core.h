@@ -90,6 +90,7 @@ class AgentCore {
   struct HostSlot {
     /// The host's entry in `timers_`. Other entries of the host are obsolete.
     MonotonicTime scheduled_deadline = kNoDeadline;
+    HostId host_id;
     bool has_traffic = false;
   };
   using TimerEntry = std::pair<MonotonicTime, HostIndex>;
@@ -99,6 +100,7 @@ class AgentCore {
   bool begin_event(MonotonicTime current_time);
   void finish_event(MonotonicTime current_time);
   void run_host(HostIndex host_index, MonotonicTime current_time);
+  void index_host(HostIndex host_index);
   void schedule_host(HostIndex host_index, MonotonicTime deadline);
   void apply_border_changes(MonotonicTime current_time);
 

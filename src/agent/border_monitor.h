@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <set>
 #include <vector>
@@ -59,6 +60,18 @@ class BorderMonitor {
   const BorderSelection& get_selection() const { return selection_; }
   /// Increases whenever the membership or a border's health changes.
   std::uint64_t get_generation() const { return generation_; }
+
+  /// Queues `packet` for a selected border. Returns false if no border is declared.
+  bool send_packet(HostId host_id, LeaseId lease_id, std::span<const std::uint8_t> packet) {
+    if (selection_.is_empty) [[unlikely]] {
+      return false;
+    }
+    // Choosing by lease keeps the packets and fragments of a flow in order.
+    const Endpoint border = selection_.endpoints[lease_id.get_value() % kSelectedBorderCount];
+    std::memcpy(tunnel::append_data(tunnel_, border, host_id, lease_id, packet.size()),
+                packet.data(), packet.size());
+    return true;
+  }
 
   /// Probes the borders of a host that has traffic, if they are due. `sender` identifies the host.
   void probe_selected(const tunnel::Probe& sender, MonotonicTime current_time);

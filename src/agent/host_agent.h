@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstring>
 #include <string>
 #include <vector>
 
@@ -72,17 +71,11 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void reset_vm(VmId vm_id, MonotonicTime current_time) { vms_.reset_vm(vm_id, current_time); }
 
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override {
-    const BorderSelection& selection = get_border_selection();
-    if (selection.is_empty) [[unlikely]] {
-      ++counters_.unroutable_packets;
-      return;
+    if (!services_.borders.send_packet(probe_.host_id, lease_id, packet)) {
+      count_unroutable_packet();
     }
-    // Choosing by lease keeps the packets and fragments of a flow in order.
-    const Endpoint border = selection.endpoints[lease_id.get_value() % kSelectedBorderCount];
-    std::memcpy(
-        tunnel::append_data(services_.tunnel, border, probe_.host_id, lease_id, packet.size()),
-        packet.data(), packet.size());
   }
+  void count_unroutable_packet() { ++counters_.unroutable_packets; }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
 
@@ -120,7 +113,6 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void send_report(MonotonicTime current_time);
   void start_heartbeat(MonotonicTime current_time);
 
-  // What the packet path reads fits the first cache line.
   nat::Translator translator_;
   /// The host's ID, incarnation and applied revision.
   tunnel::Probe probe_;

@@ -163,8 +163,13 @@ void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
       nat::translate_outbound(packets, current_time, shedder_.get_new_flow_limit());
   shedder_.record_packets(packets.size(), new_flow_count, current_time);
   for (std::size_t index = 0; index < packets.size(); ++index) {
-    if (const nat::Packet& packet = packets[index]; packet.should_forward) {
-      hosts_[batch_hosts_[index]]->send_to_border(packet.lease_id, {packet.data, packet.length});
+    const nat::Packet& packet = packets[index];
+    const HostIndex host_index = batch_hosts_[index];
+    // Unlike HostAgent::send_to_border, this reads no cache line of the host.
+    if (packet.should_forward &&
+        !borders_.send_packet(host_slots_[host_index].host_id, packet.lease_id,
+                              {packet.data, packet.length})) [[unlikely]] {
+      hosts_[host_index]->count_unroutable_packet();
     }
   }
 }

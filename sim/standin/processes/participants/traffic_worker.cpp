@@ -16,8 +16,10 @@ constexpr Duration kProgressInterval = 250ms;
 constexpr int kMaxReceiveBatchesPerStep = 128;
 constexpr Duration kTimerResolution = 1ms;
 /// Above this many packets per poll interval, a wake-up per datagram costs more than the packets
-/// do, so the worker runs once per batch interval. The added delay counts as set-up latency.
+/// do, so the worker sends once per batch interval. The added delay counts as set-up latency.
 constexpr std::uint64_t kPacingThreshold = 100;
+/// A paced worker receives more often than it sends, which saves delay without adding datagrams.
+constexpr int kStepsPerBatch = 2;
 
 }  // namespace
 
@@ -47,7 +49,9 @@ void TrafficWorker::run_step() {
       send_progress();
     }
   }
-  bundler_.flush();
+  if (!is_paced_ || ++step_count_ % kStepsPerBatch == 0) {
+    bundler_.flush();
+  }
   if (step_start_time >= next_poll_time_) {
     next_poll_time_ = step_start_time + kPollInterval;
     is_paced_ = std::exchange(recent_packet_count_, 0) > kPacingThreshold;
@@ -88,7 +92,8 @@ void TrafficWorker::send_progress() {
 
 void TrafficWorker::wait_for_work(MonotonicTime step_start_time, Duration timeout) {
   if (is_paced_) {
-    std::this_thread::sleep_until(step_start_time + context_.settings.batch_interval_us * 1us);
+    std::this_thread::sleep_until(step_start_time +
+                                  context_.settings.batch_interval_us * 1us / kStepsPerBatch);
     return;
   }
   pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};

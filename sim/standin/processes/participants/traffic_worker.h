@@ -38,6 +38,7 @@ class TrafficWorker : public Participant, protected PacketSink {
   std::size_t sent_example_count_ = 0;
   /// Packets sent since the event loop was last polled.
   std::uint64_t recent_packet_count_ = 0;
+  std::uint64_t step_count_ = 0;
   bool is_paced_ = false;
 };
 
