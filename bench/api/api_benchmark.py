@@ -106,6 +106,7 @@ def measure_vm_creation(client: ApiClient, rate: int, duration_seconds: int) -> 
     gateways = client.send_request("GET", "/v1/gateways?limit=10000")["gateways"]
     link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     link.bind(("127.0.0.1", 0))
+    put_times: list[float] = []
 
     def open_connection(barrier: threading.Barrier) -> None:
         client.send_request("GET", "/v1/version")
@@ -116,6 +117,7 @@ def measure_vm_creation(client: ApiClient, rate: int, duration_seconds: int) -> 
         client.send_request("PUT", f"/v1/vms/probe-{index}?wait=10s", {
             "gateway": gateway["name"], "host": host["name"], "address": VM_ADDRESS,
             "interface": f"udp:127.0.0.1:{link.getsockname()[1]}/{index}"})
+        put_times.append(time.monotonic() - start_time)
         # The border drops a packet to an unleased public port, so the simulator never sees it.
         link.sendto(build_link_record(index, gateway["addresses"][0]), (host["underlay"].split(":")[0], LINK_PORT))
         deadline = time.monotonic() + 5
@@ -128,7 +130,7 @@ def measure_vm_creation(client: ApiClient, rate: int, duration_seconds: int) -> 
     with link, concurrent.futures.ThreadPoolExecutor(CONNECTION_COUNT) as executor:
         list(executor.map(open_connection, [threading.Barrier(CONNECTION_COUNT, timeout=60)] * CONNECTION_COUNT))
         gc.freeze()  # A full collection would pause every client thread.
-        first_time = time.monotonic()
+        first_time, first_cpu_time = time.monotonic(), time.process_time()
         futures = []
         for index in range(rate * duration_seconds):
             start_time = first_time + index / rate
@@ -137,7 +139,9 @@ def measure_vm_creation(client: ApiClient, rate: int, duration_seconds: int) -> 
         samples = sorted(future.result() * 1000 for future in futures)
     print(f"VM creation to first flow at {rate}/s: p50 {statistics.median(samples):.1f} ms, "
           f"p99 {samples[len(samples) * 99 // 100]:.1f} ms, max {samples[-1]:.1f} ms, "
-          f"{samples.count(float('inf'))} of {len(samples)} first packets lost", flush=True)
+          f"{samples.count(float('inf'))} of {len(samples)} first packets lost")
+    print(f"  PUT alone: p99 {statistics.quantiles(put_times, n=100)[-1] * 1000:.1f} ms; "
+          f"client: {(time.process_time() - first_cpu_time) / duration_seconds:.0%} of a core", flush=True)
 
 
 def measure_bulk_apply(client: ApiClient, directory: pathlib.Path) -> None:

@@ -35,6 +35,7 @@ class ConfigNode {
 
   /// Appends a list item or, with a `key` found on `key_line`, a map entry.
   void append_child(ConfigNode child, std::string key = {}, int key_line = 0);
+  void reserve_children(std::size_t count) { children_.reserve(count); }
 
   bool is_null() const { return type_ == Type::Null; }
   bool is_scalar() const { return type_ == Type::Scalar; }

@@ -15,6 +15,7 @@ ConfigNode convert_value(const boost::json::value& value, std::size_t& node_coun
   }
   if (const auto* object = value.if_object()) {
     ConfigNode node(Type::Map, 0);
+    node.reserve_children(std::min(object->size(), kMaxNodeCount - node_count));
     for (const auto& entry : *object) {
       node.append_child(convert_value(entry.value(), node_count), std::string(entry.key()));
     }
@@ -22,6 +23,7 @@ ConfigNode convert_value(const boost::json::value& value, std::size_t& node_coun
   }
   if (const auto* array = value.if_array()) {
     ConfigNode node(Type::List, 0);
+    node.reserve_children(std::min(array->size(), kMaxNodeCount - node_count));
     for (const auto& item : *array) {
       node.append_child(convert_value(item, node_count));
     }

@@ -17,7 +17,8 @@ std::string format_milliseconds(std::uint32_t milliseconds) {
 }
 
 json::object encode_metadata(proto::ResourceKind kind, const auto& resource) {
-  json::object object;
+  constexpr std::size_t kVmFieldCount = 10;
+  json::object object(kVmFieldCount);
   object["kind"] = get_kind_name(kind);
   object["name"] = resource.name();
   if (resource.uid() != 0) {
@@ -38,7 +39,10 @@ json::object encode_node(proto::ResourceKind kind, const auto& node) {
 json::array encode_list(const auto& resources) {
   json::array list;
   for (const auto& resource : resources) {
-    list.emplace_back(encode_resource(resource));
+    json::object& item = list.emplace_back(encode_resource(resource)).get_object();
+    if constexpr (!requires { resource.kind(); }) {
+      item.erase("kind");  // The list's key implies it.
+    }
   }
   return list;
 }

@@ -40,6 +40,18 @@ std::size_t count_declarations(const proto::ApplyRequest& request) {
          request.address_drains_size();
 }
 
+/// Such a request cuts no flow, so it needs no preview.
+bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequest& request) {
+  const auto are_new = [](const auto& declarations, const auto& table) {
+    return std::none_of(declarations.begin(), declarations.end(), [&](const auto& resource) {
+      return table.find_by_name(resource.name()) != nullptr;
+    });
+  };
+  return !request.prune() && request.deletions().empty() &&
+         are_new(request.gateways(), resources.get_gateways()) &&
+         are_new(request.vms(), resources.get_vms());
+}
+
 ErrorCode get_error_code(proto::ApplyError::Code code) {
   switch (code) {
     case proto::ApplyError::INVALID:
@@ -88,15 +100,18 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
   change.request.set_actor(fmt::format("{}/{}", to_string(options.actor.role),
                                        config::escape_input(options.actor.name)));
   change.request.set_time_unix_ms(get_unix_milliseconds());
-  if (options.is_dry_run || !options.is_confirmed) {
-    // This controller may lag, so only the leader's verdict can reject a real write. The leader
-    // answers STALE_PREVIEW if its plan cuts other flows than the ones counted here.
+  if (options.is_dry_run ||
+      (!options.is_confirmed && !only_creates_resources(resources, change.request))) {
+    // This controller may lag, so only the leader's verdict can reject a real write.
     if (auto plan = plan_apply(resources, change.request)) {
       change.preview = std::move(*plan);
       change.cuts = find_flow_cuts(resources, change.preview);
     } else if (options.is_dry_run) {
       return tl::make_unexpected(make_error_response(plan.error()));
     }
+  }
+  if (!options.is_confirmed) {
+    // The leader answers STALE_PREVIEW if its plan cuts other flows than the ones counted here.
     change.request.set_expected_cuts_digest(change.cuts.compute_digest());
   }
   if (options.is_dry_run) {

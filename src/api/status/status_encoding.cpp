@@ -61,10 +61,12 @@ json::object encode_block_counts(const BlockCounts& counts) {
 }
 
 json::object encode_usage(const proto::VmUsage& usage) {
-  json::object object{{"live_flows", usage.live_flows()},
-                      {"held_tuples", usage.held_tuples()},
-                      {"created_flows", usage.created_flows()},
-                      {"refused", count_refusals(usage)}};
+  constexpr std::size_t kFieldCount = 6;
+  json::object object(kFieldCount);
+  object["live_flows"] = usage.live_flows();
+  object["held_tuples"] = usage.held_tuples();
+  object["created_flows"] = usage.created_flows();
+  object["refused"] = count_refusals(usage);
   json::object& refusals = object["refusals"].emplace_object();
   for (const auto& [reason, count] :
        UsageCache::RefusalTotals(usage.refusals().begin(), usage.refusals().end())) {

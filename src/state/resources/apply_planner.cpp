@@ -262,8 +262,8 @@ class Planner {
   }
 
   PlanStatus check_unique_interfaces() const {
-    using VmsByInterface = std::unordered_map<std::string, const proto::Vm*>;
-    std::unordered_map<std::uint32_t, VmsByInterface> hosts;
+    using VmsByInterface = boost::unordered_flat_map<std::string, const proto::Vm*>;
+    boost::unordered_flat_map<std::uint32_t, VmsByInterface> hosts;
     for (const auto& [name, vm] : vms_.get_writes()) {
       const auto [host, is_first_vm] = hosts.try_emplace(vm.host_uid());
       if (is_first_vm) {

@@ -50,7 +50,7 @@ class ResourceSet {
   proto::ResourceSnapshot export_snapshot_without_vms() const;
 
  private:
-  using VmIndex = std::unordered_map<std::uint32_t, std::set<std::uint64_t>>;
+  using VmIndex = boost::unordered_flat_map<std::uint32_t, std::set<std::uint64_t>>;
 
   void put_gateway(const proto::Gateway& gateway);
   void put_vm(const proto::Vm& vm);

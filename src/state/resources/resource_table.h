@@ -34,8 +34,8 @@ class ResourceTable {
   bool empty() const { return by_name_.empty(); }
 
   const Resource* find_by_name(std::string_view name) const {
-    const auto entry = by_name_.find(name);
-    return entry == by_name_.end() ? nullptr : entry->second.get();
+    const auto entry = by_name_hash_.find(name);
+    return entry == by_name_hash_.end() ? nullptr : entry->second;
   }
 
   const Resource* find_by_uid(std::uint64_t uid) const {
@@ -50,21 +50,26 @@ class ResourceTable {
     auto position = by_name_.lower_bound(name);
     if (position != by_name_.end() && position->first == name) {
       by_uid_.erase(position->second->uid());
+      by_name_hash_.erase(name);
       position = by_name_.erase(position);
     }
     by_uid_[stored->uid()] = stored.get();
+    by_name_hash_[name] = stored.get();
     by_name_.emplace_hint(position, name, std::move(stored));
   }
 
   void erase(std::string_view name) {
     if (const auto entry = by_name_.find(name); entry != by_name_.end()) {
       by_uid_.erase(entry->second->uid());
+      by_name_hash_.erase(name);
       by_name_.erase(entry);
     }
   }
 
  private:
   NameIndex by_name_;
+  /// A lookup in `by_name_` costs a cache miss for each level of the tree.
+  boost::unordered_flat_map<std::string_view, const Resource*> by_name_hash_;
   boost::unordered_flat_map<std::uint64_t, const Resource*> by_uid_;
 };
 

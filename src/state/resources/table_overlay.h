@@ -1,8 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
-#include <unordered_set>
 #include <vector>
 
 #include "base/result.h"
@@ -172,7 +172,7 @@ class TableOverlay {
   }
 
   const ResourceTable<Resource>& base_;
-  std::unordered_set<std::string_view> declared_names_;
+  boost::unordered_flat_set<std::string_view> declared_names_;
   std::map<std::string, Resource> writes_;
   std::map<std::string, const Resource*> deletions_;
 };

@@ -1,5 +1,7 @@
 #include "state/resources/vm_interface.h"
 
+#include <fmt/compile.h>
+
 #include <charconv>
 
 #include "state/resources/validation.h"
@@ -35,7 +37,8 @@ std::optional<DeviceInterface> parse_device_interface(std::string_view text) {
 
 std::string get_interface_key(std::string_view text) {
   if (const auto datagram = parse_datagram_interface(text)) {
-    return fmt::format("{}/{}", to_string(datagram->peer), datagram->port_number);
+    return fmt::format(FMT_COMPILE("{:08x}{:04x}/{:x}"), datagram->peer.address.get_value(),
+                       datagram->peer.port, datagram->port_number);
   }
   return parse_device_interface(text).value_or(DeviceInterface{}).name;
 }
