@@ -20,10 +20,6 @@ namespace {
 /// A ring record has a constant size. This one fits a SYN or a DNS query.
 constexpr uint32_t kSmallFrameSize = 168;
 
-uint32_t read_tick() {
-  return call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift;
-}
-
 bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {
   return (address.raw != 0 &&
           settings.border_cache[get_border_cache_index(address)].raw == address.raw) ||
@@ -67,7 +63,7 @@ int pass_to_daemon(__sk_buff& buffer) {
   const uint16_t* port_index = find_element(port_indexes, buffer.ifindex);
   const VmPort* port = port_index != nullptr ? find_element(vm_ports, *port_index) : nullptr;
   // The daemon learns the VM's MAC address from its socket.
-  if (port == nullptr || buffer.gso_size != 0 ||
+  if (port == nullptr || get_segment_size(buffer) != 0 ||
       is_same_mac_address(port->interface.ethernet.destination, {})) {
     return kContinue;
   }
@@ -80,19 +76,17 @@ int pass_to_daemon(__sk_buff& buffer) {
 
 int handle_vm_frame(__sk_buff& buffer) {
   const AgentSettings* settings = find_element(settings_map, 0);
+  FlowLookup lookup{};
   if (settings == nullptr ||
       !prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders)) ||
-      has_inner_partial_checksum(buffer)) {
+      !start_lookup<Direction::Outbound>(buffer, *settings, lookup)) {
     return kContinue;
   }
-  const PacketHeaders* packet = find_plain_packet(buffer, kEthernetHeaderSize);
+  const PacketHeaders* packet =
+      has_inner_partial_checksum(buffer) ? nullptr : find_plain_packet(buffer, kEthernetHeaderSize);
   if (packet == nullptr) {
     return kContinue;
   }
-  FlowLookup lookup{.tick = read_tick()};
-  lookup.key = {packet->ip.source.raw, packet->ip.destination.raw, packet->udp.source_port.raw,
-                packet->udp.destination_port.raw, packet->ip.protocol};
-  lookup.hash = hash_flow(lookup.key, *settings);
   const TunnelRoute& route = settings->routes[lookup.hash.tag >> 31U];
   const uint32_t length = packet->ip.total_length.get();
   if (!can_encapsulate(packet->ip, get_wire_size(buffer, kEthernetHeaderSize, packet->ip), route) ||
@@ -139,8 +133,10 @@ BLOCKNAT_TC_PROGRAM int forward_outbound(__sk_buff* context) {
 BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
   __sk_buff& buffer = *context;
   const AgentSettings* settings = find_element(settings_map, 0);
+  FlowLookup lookup{};
   if (settings == nullptr ||
-      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
+      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders)) ||
+      !start_lookup<Direction::Inbound>(buffer, *settings, lookup)) {
     return kContinue;
   }
   const TunnelHeaders* outer =
@@ -153,10 +149,6 @@ BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
   if (packet == nullptr) {
     return kContinue;
   }
-  FlowLookup lookup{.tick = read_tick()};
-  lookup.key = {packet->ip.destination.raw, packet->ip.source.raw, packet->udp.destination_port.raw,
-                packet->udp.source_port.raw, packet->ip.protocol};
-  lookup.hash = hash_flow(lookup.key, *settings);
   lookup.wire_size = get_wire_size(buffer, kInnerPacketOffset, packet->ip);
   lookup.lease_id = outer->data.get_lease_id();
   const uint32_t length = packet->ip.total_length.get();

@@ -47,6 +47,34 @@ struct FlowLookup {
   VmInterface vm;
 };
 
+inline uint32_t read_tick() {
+  return call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift;
+}
+
+/// Sets the key and the hash, and starts to load the bucket, so that its cache miss overlaps the
+/// validation of the packet. Returns false if the frame is too short.
+template <Direction PacketDirection>
+bool start_lookup(const __sk_buff& buffer, const AgentSettings& settings, FlowLookup& lookup) {
+  const auto* packet =
+      find_header<PacketHeaders>(buffer, kPacketOffset<PacketDirection>, kMinPacketSize);
+  if (packet == nullptr) {
+    return false;
+  }
+  const Ipv4Header& ip = packet->ip;
+  const UdpHeader& ports = packet->udp;
+  lookup.key = PacketDirection == Direction::Outbound
+                   ? FlowKey{ip.source.raw, ip.destination.raw, ports.source_port.raw,
+                             ports.destination_port.raw, ip.protocol}
+                   : FlowKey{ip.destination.raw, ip.source.raw, ports.destination_port.raw,
+                             ports.source_port.raw, ip.protocol};
+  lookup.hash = hash_flow(lookup.key, settings);
+  // BPF has no prefetch instruction, but the processor does not wait for an unused load.
+  if (const volatile FlowBucket* bucket = find_element(flow_buckets, lookup.hash.bucket_index)) {
+    make_opaque(bucket->overflow_count);
+  }
+  return true;
+}
+
 template <Direction PacketDirection>
 bool matches_key(const FlowEntry& entry, const FlowKey& key) {
   return PacketDirection == Direction::Outbound ? entry.has_private_key(key)
@@ -190,6 +218,7 @@ bool match_flow(const __sk_buff& buffer, FlowLookup& lookup) {
   const auto [entry, entry_index, reference] =
       find_candidate<PacketDirection>(find_element(flow_buckets, lookup.hash.bucket_index),
                                       lookup.key, lookup.hash, buffer.ifindex);
+  lookup.tick = read_tick();  // This call overlaps the entry's cache miss.
   if (entry == nullptr || !acquire_lock(entry->lock, protocol)) {
     return false;
   }

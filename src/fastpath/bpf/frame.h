@@ -48,6 +48,11 @@ Header* find_header(const __sk_buff& buffer, uint32_t offset, uint32_t size = si
   return reinterpret_cast<Header*>(start);
 }
 
+/// Returns 0 without segmentation offload. Volatile as in find_header.
+inline uint32_t get_segment_size(const volatile __sk_buff& buffer) {
+  return buffer.gso_size;
+}
+
 /// Returns true for an untagged IPv4 frame, after making its first `header_size` bytes linear.
 inline bool prepare_ipv4_frame(__sk_buff& buffer, uint32_t header_size) {
   if (buffer.protocol != convert_byte_order(uint16_t{ETH_P_IP}) || buffer.vlan_present != 0) {
@@ -78,7 +83,7 @@ inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset
   }
   if (packet->ip.protocol == IpProtocol::Udp) {
     const bool is_valid = sizeof(Ipv4Header) + packet->udp.length.get() == total_length;
-    return is_valid && buffer.gso_size == 0 ? packet : nullptr;
+    return is_valid && get_segment_size(buffer) == 0 ? packet : nullptr;
   }
   packet = find_header<PacketHeaders>(buffer, offset);
   if (packet == nullptr || !packet->is_tcp()) {
@@ -138,9 +143,11 @@ inline bool has_inner_partial_checksum(__sk_buff& buffer) {
 
 /// Returns the size on the wire of the plain packet at `offset`, or of its largest segment.
 inline uint32_t get_wire_size(const __sk_buff& buffer, uint32_t offset, const Ipv4Header& ip) {
-  const auto* packet = buffer.gso_size != 0 ? find_header<PacketHeaders>(buffer, offset) : nullptr;
-  return packet == nullptr ? ip.total_length.get()
-                           : sizeof(Ipv4Header) + packet->tcp.get_header_length() + buffer.gso_size;
+  const auto* packet =
+      get_segment_size(buffer) != 0 ? find_header<PacketHeaders>(buffer, offset) : nullptr;
+  return packet == nullptr
+             ? ip.total_length.get()
+             : sizeof(Ipv4Header) + packet->tcp.get_header_length() + get_segment_size(buffer);
 }
 
 /// Returns the headers of a datagram to `address` and `port` that holds exactly one data frame.
@@ -181,7 +188,7 @@ inline bool encapsulate(__sk_buff& buffer, uint32_t packet_length,
   // used it.
   if (!resize_headroom(buffer, sizeof(TunnelHeaders),
                        BPF_F_ADJ_ROOM_ENCAP_L3_IPV4 | BPF_F_ADJ_ROOM_ENCAP_L4_UDP) &&
-      (buffer.gso_size != 0 || !resize_headroom(buffer, sizeof(TunnelHeaders), 0))) {
+      (get_segment_size(buffer) != 0 || !resize_headroom(buffer, sizeof(TunnelHeaders), 0))) {
     return false;
   }
   auto* outer = find_header<TunnelHeaders>(buffer, kEthernetHeaderSize);

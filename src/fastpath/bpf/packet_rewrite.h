@@ -90,8 +90,9 @@ bool rewrite_packet(__sk_buff& buffer, const FlowLookup& lookup, uint16_t max_se
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
   const bool is_tcp = lookup.key.protocol == IpProtocol::Tcp;
   // Only a field that holds the pseudo-header's sum can be partial, so most packets need no helper.
-  const bool is_partial = (buffer.gso_size != 0 || has_pseudo_header_sum(buffer, kOffset)) &&
-                          has_pending_checksum(buffer);
+  const bool is_partial =
+      (get_segment_size(buffer) != 0 || has_pseudo_header_sum(buffer, kOffset)) &&
+      has_pending_checksum(buffer);
   auto* packet = find_header<PacketHeaders>(buffer, kOffset, kMinPacketSize);
   uint16_t* checksum = find_transport_checksum(buffer, kOffset, is_tcp);
   if (packet == nullptr || checksum == nullptr) {
