@@ -21,8 +21,10 @@ class LoadResult:
     completed: int
     invalid: int
     seconds: float
+    # Includes the kernel's forwarding and deferred softirqs.
     cpu_seconds: float
     latencies_ns: list[int]
+    daemon_seconds: float = 0
 
 
 def read_cpu_seconds(threads: Iterable[pathlib.Path]) -> float:
@@ -49,13 +51,14 @@ class Generator:
                 os.sched_setscheduler(int(thread.name), policy, os.sched_param(0))
 
     def run_load(self, path: str, **options: float) -> LoadResult:
-        """The result's CPU time includes the kernel's forwarding and deferred softirqs, but not the daemons."""
         assert self.process.stdout
         initial_seconds = read_cpu_seconds(self.softirq_threads)
+        initial_daemon_seconds = self.read_daemon_seconds(path)
         print(f"--path={path}", *(f"--{name.replace('_', '-')}={value}" for name, value in options.items()),
               file=self.process.stdin, flush=True)
         result = LoadResult(**json.loads(self.process.stdout.readline()))
         result.cpu_seconds += read_cpu_seconds(self.softirq_threads) - initial_seconds
+        result.daemon_seconds = self.read_daemon_seconds(path) - initial_daemon_seconds
         if result.invalid or not result.completed:
             sys.exit(f"{self.system}: the check of the replies failed: {result}")
         return result

@@ -33,7 +33,8 @@ def touch_free_memory() -> None:
 
 def compute_cost(results: list[LoadResult]) -> float:
     """Returns the CPU seconds per completed exchange."""
-    return sum(result.cpu_seconds for result in results) / sum(result.completed for result in results)
+    return (sum(result.cpu_seconds + result.daemon_seconds for result in results)
+            / sum(result.completed for result in results))
 
 
 def compute_rate(results: list[LoadResult]) -> float:
@@ -48,21 +49,17 @@ class Round:
         self.path = path
         self.direct_results: list[LoadResult] = []
         self.results: list[LoadResult] = []
-        self.initial_daemon_seconds = generator.read_daemon_seconds(path)
-        self.daemon_seconds = 0.0
 
     def run_slice(self, **options: float) -> None:
         self.direct_results.append(self.generator.run_load("direct", **options))
         self.results.append(self.generator.run_load(self.path, **options))
-        self.daemon_seconds = self.generator.read_daemon_seconds(self.path) - self.initial_daemon_seconds
 
     def count_completed(self) -> int:
         return sum(result.completed for result in self.results)
 
     def compute_net_cost(self) -> float:
         """Returns the CPU seconds per exchange, with the daemon's and without the generator's."""
-        return (compute_cost(self.results) - compute_cost(self.direct_results)
-                + self.daemon_seconds / self.count_completed())
+        return compute_cost(self.results) - compute_cost(self.direct_results)
 
 
 class Benchmark:
@@ -107,11 +104,13 @@ class Benchmark:
     def time_connections(self, name: str, flows_per_slice: int = CONNECTIONS_PER_SLICE, counts_expiry: bool = True, /,
                          **options: float) -> Samples:
         touch_free_memory()
+        initial_seconds = {generator: generator.read_daemon_seconds("hypervisor") for generator in self.generators}
         rounds = [self.run_round("hypervisor", flows_per_slice, **options) for _ in range(self.round_count)]
         time.sleep(EXPIRY_WAIT_SECONDS if counts_expiry else 0)
         for generator, system_rounds in zip(self.generators, zip(*rounds)):
-            late_seconds = (generator.read_daemon_seconds("hypervisor") - system_rounds[0].initial_daemon_seconds
-                            - sum(entry.daemon_seconds for entry in system_rounds))
+            # The agent adopts and expires flows between its slices and after them.
+            late_seconds = (generator.read_daemon_seconds("hypervisor") - initial_seconds[generator]
+                            - sum(result.daemon_seconds for entry in system_rounds for result in entry.results))
             late_cost = late_seconds / sum(entry.count_completed() for entry in system_rounds)
             if counts_expiry and not generator.testbed.daemon_ids:
                 late_cost = measure_expiry_seconds()
