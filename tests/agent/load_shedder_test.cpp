@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/agent/agent_harness.h"
+
 namespace blocknat::agent {
 namespace {
 
@@ -50,6 +52,32 @@ TEST_F(LoadShedderTest, ReactsSoonerUntilTheOverloadHasEnded) {
   EXPECT_GT(offer_batches(100ms, 64, 16), 0.5);
   shedder.record_backlog(false, current_time += LoadShedder::kOverloadMemory);
   EXPECT_EQ(offer_batches(900ms, 64, 16), 0);
+}
+
+TEST(OverloadTest, RefusesNewFlowsAndKeepsExistingOnes) {
+  AgentHarness harness;
+  harness.start_with_lease();
+  for (std::uint64_t lease_id = 2; lease_id <= 32; ++lease_id) {
+    harness.add_lease(lease_id);
+  }
+  harness.commit();
+  const auto first_request = harness.send_request(4000);
+  LoadShedder& shedder = harness.core->get_load_shedder();
+  shedder.record_backlog(true, harness.current_time);
+  harness.advance_time(LoadShedder::kInitialGracePeriod);
+  shedder.record_backlog(true, harness.current_time);
+
+  std::size_t admitted_count = 0;
+  for (std::uint16_t port = 5000; port < 6500; ++port) {
+    admitted_count += harness.send_request(port) ? 1 : 0;
+  }
+
+  EXPECT_GE(admitted_count, LoadShedder::kBurstFlowCount);
+  EXPECT_LE(admitted_count, LoadShedder::kBurstFlowCount + 1500 / LoadShedder::kPacketsPerFlow);
+  EXPECT_EQ(harness.vm_packets.size(), 1500 - admitted_count) << "each refusal must be explicit";
+  EXPECT_TRUE(harness.send_reply(*first_request));
+  shedder.record_backlog(false, harness.current_time);
+  EXPECT_TRUE(harness.send_request(7000));
 }
 
 }  // namespace
