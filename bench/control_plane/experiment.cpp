@@ -4,6 +4,7 @@
 #include <span>
 #include <thread>
 
+#include "api/client/api_client.h"
 #include "io/clock.h"
 #include "io/http/http.h"
 
@@ -14,6 +15,7 @@ using launcher::NodeKind;
 using launcher::NodeSpec;
 
 constexpr Duration kWaitTimeout = 60s;
+constexpr Duration kOverloadDuration = 4s;
 /// Grants plus releases at the region's worst case of a block per 64 of 1.5M connections/s.
 constexpr double kMaxRestartChangeRate = 46'000;
 
@@ -57,6 +59,26 @@ Status wait_for_borders(const NodeSpec& controller, std::vector<NodeSpec> border
   });
 }
 
+/// Returns the age of the oldest committed entry that some border has not acknowledged.
+Result<Duration> read_max_border_lag(api::ApiClient& client) {
+  BLOCKNAT_ASSIGN_OR_RETURN(borders, client.get("/v1/borders"));
+  Duration max_lag{};
+  for (const boost::json::value& border : borders.at("items").as_array()) {
+    BLOCKNAT_ASSIGN_OR_RETURN(lag, parse_duration(border.at("status").at("lag").as_string()));
+    max_lag = std::max(max_lag, lag);
+  }
+  return max_lag;
+}
+
+/// Formats p50, p99, p99.9 and the maximum of `microseconds` in milliseconds.
+std::string format_quantiles(const sim::Histogram& microseconds) {
+  std::string text;
+  for (const double quantile : {0.5, 0.99, 0.999, 1.0}) {
+    text += fmt::format(" {:.1f}", microseconds.get_quantile(quantile) / 1e3);
+  }
+  return text;
+}
+
 /// Returns the total size of the files under `directory` that are called `name`, or of all files.
 double get_file_megabytes(const std::filesystem::path& directory, std::string_view name = {}) {
   double byte_count = 0;
@@ -96,10 +118,7 @@ Status Experiment::measure_churn(Duration duration, Duration interval) {
     sample_usage(meter, /*is_measured=*/true);
     fmt::print("{:6} {:9.0f} |", elapsed / 1s,
                (counters.grant_count + counters.release_count) / seconds);
-    for (const double quantile : {0.5, 0.99, 0.999, 1.0}) {
-      fmt::print(" {:.1f}", counters.grant_latency.get_quantile(quantile) / 1e3);
-    }
-    fmt::print(" |");
+    fmt::print("{} |", format_quantiles(counters.grant_latency));
     for (const auto& [kind, usage] : meter.get_usage()) {
       fmt::print(" {:.2f},{}", usage.cpu_seconds / seconds, usage.max_rss_bytes / 1'000'000);
     }
@@ -140,10 +159,15 @@ Status Experiment::measure_restart(bool is_full_resync) {
       wait_until("the hosts", [&] { return get_synchronization_time() != kNoDeadline; }));
   load_.set_change_rate(0);
   BLOCKNAT_RETURN_IF_ERROR(wait_for_leases());
-  fmt::print("restart{}: first grant {:.2f} s, all hosts {:.2f} s, all borders {:.2f} s\n",
-             is_full_resync ? " with full resync" : "",
-             to_seconds(load_.take_counters().first_grant_time - start_time),
-             to_seconds(get_synchronization_time() - start_time), border_seconds);
+  sim::UsageMeter meter;
+  sample_usage(meter, /*is_measured=*/true);
+  fmt::print(
+      "restart{}: first grant {:.2f} s, all hosts {:.2f} s, all borders {:.2f} s, controller peak "
+      "{} MB\n",
+      is_full_resync ? " with full resync" : "",
+      to_seconds(load_.take_counters().first_grant_time - start_time),
+      to_seconds(get_synchronization_time() - start_time), border_seconds,
+      meter.get_usage().at("controller").max_rss_bytes / 1'000'000);
   return {};
 }
 
@@ -157,6 +181,33 @@ Status Experiment::measure_empty_border() {
   fmt::print("empty border: serving after {:.2f} s\n", get_elapsed_seconds(start_time));
   load_.set_change_rate(0);
   return {};
+}
+
+Status Experiment::measure_overload() {
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      client, api::ApiClient::create(
+                  {cluster_.get_api_endpoints(), cluster_.get_admin_credentials_directory()}));
+  load_.set_change_rate(workload_.changes_per_second);
+  load_.take_counters();
+  Duration max_border_lag{};
+  for (const MonotonicTime end_time = get_monotonic_time() + kOverloadDuration;
+       get_monotonic_time() < end_time; std::this_thread::sleep_for(10ms)) {
+    std::size_t host_index = 0;
+    load_.visit_hosts([&](SyntheticHost& host) {
+      if (host_index++ < workload_.host_count * 3 / 4) {
+        host.force_resync();
+      }
+    });
+    BLOCKNAT_ASSIGN_OR_RETURN(lag, read_max_border_lag(client));
+    max_border_lag = std::max(max_border_lag, lag);
+  }
+  load_.set_change_rate(0);
+  const LoadCounters counters = load_.take_counters();
+  fmt::print("overload: {:.0f} resyncs/s | resync_ms{} | heartbeat_ms{} | border lag up to {} ms\n",
+             counters.resync_count / to_seconds(kOverloadDuration),
+             format_quantiles(counters.resync_latency),
+             format_quantiles(counters.heartbeat_latency), to_milliseconds(max_border_lag));
+  return wait_for_leases();
 }
 
 std::vector<NodeSpec> Experiment::list_nodes(NodeKind kind) const {

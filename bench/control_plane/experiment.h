@@ -20,6 +20,9 @@ class Experiment {
   /// every host also needs its full state and half of the borders restart with empty disks.
   Status measure_restart(bool is_full_resync);
   Status measure_empty_border();
+  /// Under load, three quarters of the hosts reconnect for their full state as fast as they get it.
+  /// Prints what that does to resyncs, to the heartbeats of the other hosts, and to the borders.
+  Status measure_overload();
 
  private:
   std::vector<launcher::NodeSpec> list_nodes(launcher::NodeKind kind) const;

@@ -101,6 +101,9 @@ LoadCounters LoadGenerator::take_counters() {
       total.grant_count += counters.grant_count;
       total.release_count += counters.release_count;
       sim::merge_statistics(total.grant_latency, counters.grant_latency);
+      sim::merge_statistics(total.heartbeat_latency, counters.heartbeat_latency);
+      sim::merge_statistics(total.resync_latency, counters.resync_latency);
+      total.resync_count += counters.resync_count;
       total.first_grant_time = std::min(total.first_grant_time, counters.first_grant_time);
     });
   }

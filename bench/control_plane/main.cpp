@@ -64,6 +64,7 @@ Status run_benchmark(const Options& options) {
   BLOCKNAT_RETURN_IF_ERROR(
       experiment.measure_churn(options.duration_seconds * 1s, options.interval_seconds * 1s));
   if (options.measures_restarts) {
+    BLOCKNAT_RETURN_IF_ERROR(experiment.measure_overload());
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_empty_border());
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/false));
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/true));
@@ -87,7 +88,7 @@ void add_options(CLI::App& app, Options& options) {
   add_number("--interval", options.interval_seconds, "Seconds per output line");
   app.add_flag("!--ahead-of-need", workload.is_urgent,
                "Let the leader delay requests to batch them");
-  app.add_flag("!--no-restarts", options.measures_restarts, "Skip the restart measurements");
+  app.add_flag("!--no-restarts", options.measures_restarts, "Skip overload and restarts");
   app.add_option("--directory", options.directory, "Keep the logs and disks here")
       ->check(CLI::NonexistentPath);
 }

@@ -25,8 +25,11 @@ SyntheticHost::SyntheticHost(EventLoop& loop, const TlsContext& tls,
           loop, tls, std::move(session_options),
           {.on_open = [this](Session&) { send_report(); },
            .on_message = [this](Session&, std::string_view bytes) { handle_update(bytes); },
-           .on_close = [this](Session&,
-                              std::string_view) { synchronization_time_ = kNoDeadline; }})) {}
+           .on_close =
+               [this](Session&, std::string_view) {
+                 synchronization_time_ = kNoDeadline;
+                 heartbeat_time_.reset();
+               }})) {}
 
 void SyntheticHost::replace_leases(Random& random, MonotonicTime scheduled_time) {
   if (gateways_.empty()) {
@@ -52,6 +55,14 @@ void SyntheticHost::replace_leases(Random& random, MonotonicTime scheduled_time)
 
 void SyntheticHost::discard_view() {
   view_ = {};
+}
+
+void SyntheticHost::force_resync() {
+  if (std::exchange(synchronization_time_, kNoDeadline) != kNoDeadline) {
+    discard_view();
+    resync_start_time_ = get_monotonic_time();
+    client_->get_session()->close("forced resync");
+  }
 }
 
 bool SyntheticHost::has_all_leases() const {
@@ -86,6 +97,9 @@ void SyntheticHost::send_report() {
     *report.add_released_leases() = released;
   }
   session->send(report.SerializeAsString());
+  if (!heartbeat_time_ && synchronization_time_ != kNoDeadline && has_all_leases()) {
+    heartbeat_time_ = get_monotonic_time();
+  }
   earliest_report_time_ = get_monotonic_time() + kPacingPerRelease * report.released_leases_size();
   report_timer_.set_timeout(has_all_leases() ? kHeartbeatInterval : kRetransmitInterval);
 }
@@ -98,6 +112,7 @@ void SyntheticHost::handle_update(std::string_view bytes) {
     return;
   }
   const MonotonicTime current_time = get_monotonic_time();
+  record_answer(current_time);
   const bool is_first_update = synchronization_time_ == kNoDeadline;
   synchronization_time_ = std::min(synchronization_time_, current_time);
   for (const proto::Lease& lease : changes->updated_leases) {
@@ -117,8 +132,19 @@ void SyntheticHost::handle_update(std::string_view bytes) {
   }
   if (is_first_update) {
     send_report();
+    heartbeat_time_.reset();  // This report is an acknowledgement.
   } else if (!changes->updated_leases.empty() && has_all_leases()) {
     report_timer_.set_timeout(kHeartbeatInterval);
+  }
+}
+
+void SyntheticHost::record_answer(MonotonicTime current_time) {
+  if (const auto time = std::exchange(heartbeat_time_, std::nullopt)) {
+    counters_.heartbeat_latency.record_value(to_microseconds(current_time - *time));
+  }
+  if (const auto time = std::exchange(resync_start_time_, std::nullopt)) {
+    counters_.resync_latency.record_value(to_microseconds(current_time - *time));
+    ++counters_.resync_count;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/random.h"
@@ -22,6 +23,11 @@ struct LoadCounters {
   std::uint64_t release_count = 0;
   /// From the request to the arrival of the usable lease, in microseconds.
   sim::Histogram grant_latency;
+  /// From a report without a request to the next update.
+  sim::Histogram heartbeat_latency;
+  /// From force_resync to the arrival of the full state.
+  sim::Histogram resync_latency;
+  std::uint64_t resync_count = 0;
   MonotonicTime first_grant_time = kNoDeadline;
 };
 
@@ -36,6 +42,8 @@ class SyntheticHost {
   void replace_leases(Random& random, MonotonicTime scheduled_time);
   /// Makes the next session transfer the full state.
   void discard_view();
+  /// Replaces a synchronized session with one that transfers the full state.
+  void force_resync();
 
   /// Returns when the current session delivered the host's state, or kNoDeadline.
   MonotonicTime get_synchronization_time() const { return synchronization_time_; }
@@ -50,6 +58,7 @@ class SyntheticHost {
 
   void send_report();
   void handle_update(std::string_view bytes);
+  void record_answer(MonotonicTime current_time);
   void assign_targets();
   void accept_lease(const proto::Lease& lease, MonotonicTime current_time);
   std::atomic<bool>& get_ledger_entry(const proto::Lease& lease);
@@ -66,6 +75,8 @@ class SyntheticHost {
   std::map<std::uint64_t, proto::ReleasedLease> released_leases_;
   MonotonicTime synchronization_time_ = kNoDeadline;
   MonotonicTime earliest_report_time_;
+  std::optional<MonotonicTime> heartbeat_time_;
+  std::optional<MonotonicTime> resync_start_time_;
   Timer report_timer_;
   std::unique_ptr<SessionClient> client_;
 };
