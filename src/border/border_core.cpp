@@ -8,7 +8,8 @@
 namespace blocknat::border {
 namespace {
 
-constexpr Duration kReportInterval = 50ms;
+constexpr Duration kReportInterval = 100ms;
+constexpr Duration kLaggingReportDelay = 20ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kAuditInterval = 50ms;
 constexpr Duration kControllerTimeout = 250ms;
@@ -44,7 +45,8 @@ BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderO
       start_time_(current_time),
       replica_(state_file),
       gossip_(config_.name, config_.boot_id),
-      next_report_time_(current_time) {
+      next_report_time_(current_time),
+      next_audit_time_(current_time) {
   installer_.install_changes(get_state(), {.reloaded = true});
   publish_view(current_time);
 }
@@ -65,8 +67,15 @@ Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTim
     round_token_ = update.round_token();
     next_report_time_ = kImmediately;
   }
+  if (update.awaits_durability()) {
+    durability_awaited_until_ = current_time + kControllerTimeout;
+  }
   replica_.promise_epoch(update.promised_epoch());
   Status status = apply_log(head, update.snapshot(), update.entries());
+  // A report makes the sender repeat what was lost.
+  if (replica_.get_revision().is_before(head)) {
+    next_report_time_ = std::min(next_report_time_, current_time + kLaggingReportDelay);
+  }
   reconcile(current_time);
   return status;
 }
@@ -82,8 +91,13 @@ Status BorderCore::handle_gossip(std::string_view peer_name, const proto::Gossip
 }
 
 void BorderCore::handle_write_completion(bool succeeded, MonotonicTime current_time) {
-  replica_.get_persister().complete_write(succeeded, current_time);
-  next_report_time_ = kImmediately;
+  StatePersister& persister = replica_.get_persister();
+  const bool is_promise_pending =
+      persister.get_durable_state().promised_epoch != replica_.get_promised_epoch();
+  persister.complete_write(succeeded, current_time);
+  if (is_promise_pending || current_time < durability_awaited_until_) {
+    next_report_time_ = kImmediately;
+  }
   reconcile(current_time);
 }
 
@@ -98,7 +112,8 @@ void BorderCore::handle_timeout(MonotonicTime current_time) {
 }
 
 MonotonicTime BorderCore::get_next_deadline() const {
-  return std::min(next_report_time_, replica_.get_persister().get_next_deadline());
+  return std::min(
+      {next_report_time_, next_audit_time_, replica_.get_persister().get_next_deadline()});
 }
 
 bool BorderCore::has_controller(MonotonicTime current_time) const {

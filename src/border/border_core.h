@@ -120,6 +120,7 @@ class BorderCore {
   bool is_uplink_up_ = true;
   std::optional<MonotonicTime> last_controller_time_;
 
+  MonotonicTime durability_awaited_until_;
   std::uint64_t round_token_ = 0;
   std::uint64_t report_sequence_ = 0;
   std::uint64_t repaired_slot_count_ = 0;

@@ -155,7 +155,10 @@ void ControllerCore::update_borders() {
   const BorderAnnouncement announcement{
       .round_token = runs_fences ? leader_->find_revoker()->get_barrier().get_round_token()
                                  : store_status_.round_token,
-      .promised_epoch = store_status_.requested_epoch_promise};
+      .promised_epoch = store_status_.requested_epoch_promise,
+      .awaits_durability =
+          is_leader() && needs_border_durability(log_, to_revision(store_status_.local_head),
+                                                 peers_, current_time_)};
   border_publisher_.publish_updates(is_leader(), announcement, current_time_);
 }
 

@@ -5,8 +5,10 @@
 namespace blocknat::controller {
 namespace {
 
-/// Grants do not wait for a border that has been silent, or has lacked an entry, for this long.
-constexpr Duration kLiveBorderTimeout = 200ms;
+/// Grants do not wait for a border that has lacked an entry for this long.
+constexpr Duration kMaxBorderLag = 200ms;
+/// Nor for one whose periodic report is 150 ms overdue.
+constexpr Duration kLiveBorderTimeout = 250ms;
 
 /// Returns the highest sequence that at least `node_count` of `sequences` have reached.
 std::uint64_t get_quorum_sequence(std::vector<std::uint64_t>& sequences, std::size_t node_count) {
@@ -38,14 +40,17 @@ std::uint64_t get_border_durable_sequence(const LogReplica& log, const BorderDir
              : std::min(sequence, get_border_quorum_sequence(log, revealed_state, borders));
 }
 
+std::size_t get_supermajority(const PeerDirectory& peers) {
+  return std::min(peers.get_majority() + 1, peers.get_controller_count());
+}
+
 std::uint64_t get_durable_sequence(const LogReplica& log, const Revision& local_durable_revision,
                                    const PeerDirectory& peers, const BorderDirectory& borders) {
   std::vector<std::uint64_t> sequences{log.get_shared_sequence(local_durable_revision)};
   for (const Peer& peer : peers.get_peers()) {
     sequences.push_back(log.get_shared_sequence(from_proto(peer.status.durable_revision())));
   }
-  const std::size_t supermajority =
-      std::min(peers.get_majority() + 1, peers.get_controller_count());
+  const std::size_t supermajority = get_supermajority(peers);
   const std::uint64_t sequence = std::min(get_quorum_sequence(sequences, peers.get_majority()),
                                           std::max(get_quorum_sequence(sequences, supermajority),
                                                    get_border_durable_sequence(log, borders)));
@@ -62,7 +67,7 @@ std::uint64_t get_usable_sequence(const LogReplica& log, const BorderDirectory& 
     const BorderRecord* border = borders.find_record(member.name());
     if (border != nullptr && border->session_id != 0 && border->report.caught_up() &&
         current_time - border->report_time < kLiveBorderTimeout &&
-        get_border_lag(log, *border, current_time) < kLiveBorderTimeout) {
+        get_border_lag(log, *border, current_time) < kMaxBorderLag) {
       sequence = std::min(sequence,
                           log.get_shared_sequence(from_proto(border->report.applied_revision())));
     }
@@ -85,6 +90,17 @@ std::uint64_t compute_watermark(const LogReplica& log, const Revision& local_dur
         std::max(sequence, log.get_shared_sequence(from_proto(peer.status.revealed_revision())));
   }
   return sequence;
+}
+
+bool needs_border_durability(const LogReplica& log, const Revision& local_durable_revision,
+                             const PeerDirectory& peers, MonotonicTime current_time) {
+  const Revision& revealed = log.get_revealed_revision();
+  std::size_t current_count = local_durable_revision.is_before(revealed) ? 0 : 1;
+  current_count += std::ranges::count_if(peers.get_peers(), [&](const Peer& peer) {
+    return peer.is_reachable(current_time) &&
+           !from_proto(peer.status.durable_revision()).is_before(revealed);
+  });
+  return current_count < get_supermajority(peers);
 }
 
 }  // namespace blocknat::controller

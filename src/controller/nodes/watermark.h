@@ -18,4 +18,8 @@ std::uint64_t compute_watermark(const LogReplica& log, const Revision& local_dur
                                 const PeerDirectory& peers, const BorderDirectory& borders,
                                 MonotonicTime current_time);
 
+/// Returns whether so many controllers are down or behind that S2 depends on the borders' disks.
+bool needs_border_durability(const LogReplica& log, const Revision& local_durable_revision,
+                             const PeerDirectory& peers, MonotonicTime current_time);
+
 }  // namespace blocknat::controller

@@ -41,7 +41,10 @@ void BorderPublisher::handle_report(SessionId session_id, const proto::BorderRep
 
 void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& announcement,
                                       MonotonicTime current_time) {
-  const bool is_announcement_new = std::exchange(announcement_, announcement) != announcement;
+  const BorderAnnouncement previous = std::exchange(announcement_, announcement);
+  // `awaits_durability` matters only with an entry, which carries it.
+  const bool is_announcement_new = previous.round_token != announcement.round_token ||
+                                   previous.promised_epoch != announcement.promised_epoch;
   if (!snapshot_.empty() && current_time - snapshot_time_ > kSnapshotLifetime) {
     std::string().swap(snapshot_);
   }
@@ -61,6 +64,7 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
       *update.mutable_head() = to_proto(log_.get_committed_revision());
     }
     update.set_round_token(announcement.round_token);
+    update.set_awaits_durability(announcement.awaits_durability);
     update.set_promised_epoch(announcement.promised_epoch);
     if (stream.is_confirmed && !stream.is_caught_up) {
       *update.mutable_confirmed_head() = to_proto(stream.confirmed_head);

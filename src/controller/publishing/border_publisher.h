@@ -9,12 +9,11 @@
 
 namespace blocknat::controller {
 
-/// The fields that every BorderUpdate repeats. A change is sent at once.
+/// The fields that every BorderUpdate repeats.
 struct BorderAnnouncement {
   std::uint64_t round_token = 0;
   std::uint64_t promised_epoch = 0;
-
-  bool operator==(const BorderAnnouncement&) const = default;
+  bool awaits_durability = false;
 };
 
 /// Streams the committed log to borders. Borders connect to every controller: the leader sends
