@@ -63,7 +63,7 @@ Status wait_for_borders(const NodeSpec& controller, std::vector<NodeSpec> border
 Result<Duration> read_max_border_lag(api::ApiClient& client) {
   BLOCKNAT_ASSIGN_OR_RETURN(borders, client.get("/v1/borders"));
   Duration max_lag{};
-  for (const boost::json::value& border : borders.at("items").as_array()) {
+  for (const boost::json::value& border : borders.at("borders").as_array()) {
     BLOCKNAT_ASSIGN_OR_RETURN(lag, parse_duration(border.at("status").at("lag").as_string()));
     max_lag = std::max(max_lag, lag);
   }

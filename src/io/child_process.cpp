@@ -72,7 +72,7 @@ bool prepare_child(const ChildProcess::Options& options, pid_t parent_pid) {
 pid_t spawn_child(const ChildProcess::Options& options, char* const* arguments,
                   char* const* environment, int error_descriptor) {
   const pid_t parent_pid = ::getpid();
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-*fork)
   const pid_t child_pid = ::vfork();
   if (child_pid == 0) {
     if (prepare_child(options, parent_pid)) {
@@ -81,7 +81,7 @@ pid_t spawn_child(const ChildProcess::Options& options, char* const* arguments,
     std::ignore = ::write(error_descriptor, &errno, sizeof(errno));
     ::_exit(127);
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-*fork)
   return child_pid;
 }
 
