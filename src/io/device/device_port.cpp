@@ -17,9 +17,24 @@ constexpr std::size_t kReceiveBatchSize = 64;
 /// The largest IPv4 packet, with room for the offload and link-layer headers.
 constexpr std::size_t kMaxFrameSize = 65536 + 64;
 constexpr std::size_t kSpacePerFrame = kMaxFrameSize + kMaxExpandedSize;
-/// A batch ends at this size, so that it stays in the second-level cache.
-constexpr std::size_t kBatchByteLimit = 128 << 10;
+/// Four large packets and their segments. They share one wake-up, and fill the tunnel's messages.
+constexpr std::size_t kBatchByteLimit = 512 << 10;
 constexpr std::size_t kMaxDiscardCount = 1 << 16;
+
+/// Copying a small frame costs less than the kernel's handling of several buffers.
+ssize_t write_frame(int descriptor, std::span<const iovec> buffers) {
+  std::array<std::uint8_t, 1600> frame;
+  std::size_t size = 0;
+  for (const iovec& buffer : buffers) {
+    if (size + buffer.iov_len > frame.size()) {
+      return writev(descriptor, buffers.data(), static_cast<int>(buffers.size()));
+    }
+    std::copy_n(static_cast<const std::uint8_t*>(buffer.iov_base), buffer.iov_len,
+                frame.data() + size);
+    size += buffer.iov_len;
+  }
+  return write(descriptor, frame.data(), size);
+}
 
 }  // namespace
 
@@ -39,7 +54,7 @@ std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_hea
       header.header_length += link_header.size();
       header.checksum_start += link_header.size();
     }
-    if (writev(descriptor, buffers.data(), std::ssize(buffers)) < 0) {
+    if (write_frame(descriptor, {buffers.data(), buffers.size()}) < 0) {
       error_count += packet_count;
     }
     packets = packets.subspan(packet_count);
