@@ -20,3 +20,21 @@ one. Late replies from two borders mean congestion: intervals grow fourfold (fai
 P4) and scans stop. Scans and log lines also have budgets. Without a scan, a host that has no usable
 border tries one more with each probe. A unit test requires that borders with 0.2 to 3 s of delay
 get no more probes than healthy ones.
+
+## Reply paths
+
+**Problem.** Replies arrive through all 16 borders, and the 14 that a host does not send through were
+probed in rotation. A border that lost its path to the host was noticed after up to 4.4 s, or 16.4 s on
+an idle host.
+
+| Option | Result |
+| --- | --- |
+| The border echoes each host to which it has forwarded a reply | Not built. It needs a store per packet in both packet paths, and a second way to choose the relay. |
+| Every keepalive probes every border | Not built. Hosts without flows have no reply to lose. |
+| **The same, only with a live flow, and skipping borders heard in the last 300 ms** | Chosen. |
+
+The earlier estimate that 16 probes a second would break the idle budget was wrong: it assumed 16
+wake-ups, but the probes leave in one system call of the heartbeat's wake-up. With 16 borders an agent
+used 0.07-0.08% of a core without flows and 0.14% with one (one 5 s sample on each packet path). The
+bound is 300 ms + 1 s + two timeouts of 150 ms + the border's 50 ms tick. With 8 borders, the relay
+started 0.99 and 1.26 s after the fault.

@@ -34,3 +34,6 @@ would have passed 2 s on a large host.
 
 **Not done.** The rest is 1 µs per flow of protobuf and rehashing. Passing the tables as shared
 memory would remove it, but would freeze their layout across versions.
+
+**Counters.** The snapshot first had no per-VM counters, so a reload erased the refusals that
+`blocknat diagnose vm` explains. They are now carried by reason name, so that reasons can be added.

@@ -109,10 +109,10 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   visit_reasons<IngressDrop>(
       [&](IngressDrop reason) { add_drops(to_string(reason), core.get_counters().drops[reason]); });
   add_drops("no_border", sum_host_counters(core, &HostCounters::unroutable_packets));
-  add_drops("overload", components.tunnel.get_counters().expired_count);
   add_drops("send_error", components.tunnel.get_counters().send_error_count +
                               components.send_workers.get_error_count());
   const DeviceCounters devices = components.devices.get_counters();
+  add_drops("overload", components.tunnel.get_counters().expired_count + devices.expired_count);
   add_drops("malformed_offload", devices.malformed_count);
   add_drops("interface_closed", devices.send_error_count);
   metrics.add_counter("blocknat_agent_flow_log_dropped_events_total",

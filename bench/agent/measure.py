@@ -40,14 +40,19 @@ class AgentCluster(Testbed):
         self.metrics_endpoint = ""
         self.iperf_ports = itertools.count(5201)
 
-    def start_cluster(self, vm_count: int, interface_prefix: str, agent_arguments: list[str]) -> None:
+    def start_cluster(self, vm_count: int, border_count: int, interface_prefix: str,
+                      agent_arguments: list[str]) -> None:
         region = {"gateways": [{"name": "shop", "tenant": "acme", "addresses": ["203.0.113.1"]}],
                   "vms": [{"name": f"vm-{index}", "gateway": "shop", "host": "host-0", "address": f"10.0.0.{index + 1}",
                            "interface": f"{interface_prefix}{index}"} for index in range(vm_count)]}
-        self.run_dev("up", "--hosts=40", "--borders=4", "--border-argument=--fast-path=off", "--file=-",
-                     *(f"--agent-argument={argument}" for argument in agent_arguments), input_text=json.dumps(region))
+        self.run_dev("up", "--hosts=40", f"--borders={border_count}", "--border-argument=--fast-path=off",
+                     *(f"--agent-argument={argument}" for argument in agent_arguments),
+                     "--file=-", input_text=json.dumps(region))
         agent = next(node for node in json.loads(self.run_dev("nodes", "-o", "json")) if node["name"] == "host-0")
         self.process_id, self.metrics_endpoint = agent["pid"], agent["metrics"]
+
+    def open_flows(self, vm_count: int) -> None:
+        """Opens an ICMP flow, which lives for a minute, on each of the first `vm_count` VMs."""
         for index in range(vm_count):
             self.run_shell(f"vm-{index}", f"ping -c1 -i0.2 -w10 {SERVER_ADDRESS}")
 
@@ -87,11 +92,12 @@ class AgentCluster(Testbed):
 
 
 @contextlib.contextmanager
-def open_cluster(vm_count: int, *agent_arguments: str, interface_prefix: str = "vnet") -> Iterator[AgentCluster]:
+def open_cluster(vm_count: int, *agent_arguments: str, interface_prefix: str = "vnet",
+                 border_count: int = 4) -> Iterator[AgentCluster]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = AgentCluster(directory)
         try:
-            cluster.start_cluster(vm_count, interface_prefix, list(agent_arguments))
+            cluster.start_cluster(vm_count, border_count, interface_prefix, list(agent_arguments))
             yield cluster
         finally:
             cluster.run_dev("down")
@@ -100,17 +106,22 @@ def open_cluster(vm_count: int, *agent_arguments: str, interface_prefix: str = "
 def measure_idle_cost(repeat_count: int) -> None:
     interval_seconds = 5
     for mode in ("off", "on"):
-        with open_cluster(20, f"--fast-path={mode}") as cluster:
-            for _ in range(repeat_count):
+        with open_cluster(20, f"--fast-path={mode}", border_count=16) as cluster:
+            time.sleep(interval_seconds)
+            for flow_count, _ in itertools.product((0, 1), range(repeat_count)):
+                if cluster.count_live_flows() < flow_count:
+                    cluster.open_flows(flow_count)
                 start_seconds = cluster.read_cpu_seconds()
                 time.sleep(interval_seconds)
                 share = (cluster.read_cpu_seconds() - start_seconds) / interval_seconds
-                print(f"idle fast_path={mode} cpu={share:.3%} private_mb={cluster.read_private_megabytes():.2f}")
+                print(f"idle fast_path={mode} flows={flow_count} cpu={share:.3%} "
+                      f"private_mb={cluster.read_private_megabytes():.2f}")
 
 
 def measure_handover(repeat_count: int) -> None:
     for mode, flow_count in itertools.product(("off", "on"), (10_000, 1_000_000)):
         with open_cluster(20, f"--fast-path={mode}") as cluster:
+            cluster.open_flows(20)
             cluster.run_shell("vm-0", CREATE_FLOWS.format(flow_count=flow_count))
             flows_before = cluster.count_live_flows()
             for _ in range(repeat_count):
@@ -129,6 +140,7 @@ def measure_device_path(repeat_count: int) -> None:
         agent_arguments = ("--fast-path=off", f"--workers={worker_count}")
         with open_cluster(vm_count, *agent_arguments, interface_prefix=prefix) as cluster, \
                 concurrent.futures.ThreadPoolExecutor(vm_count) as executor:
+            cluster.open_flows(vm_count)
             for name, stream_count, options, unit in workloads:
                 start_seconds, start_time = cluster.read_cpu_seconds(), time.monotonic()
                 rate = sum(executor.map(cluster.run_iperf, range(stream_count), itertools.repeat(options))) / unit

@@ -1,12 +1,14 @@
 #include "io/device/device_port.h"
 
 #include <linux/if_packet.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cerrno>
 
+#include "io/device/interfaces.h"
 #include "io/socket.h"
 #include "packet/headers.h"
 
@@ -20,6 +22,10 @@ constexpr std::size_t kSpacePerFrame = kMaxFrameSize + kMaxExpandedSize;
 /// Four large packets and their segments. They share one wake-up, and fill the tunnel's messages.
 constexpr std::size_t kBatchByteLimit = 512 << 10;
 constexpr std::size_t kMaxDiscardCount = 1 << 16;
+/// The capacity of a receive queue. The kernel doubles a socket's buffer size.
+constexpr std::size_t kMaxQueueCharge = std::size_t{2} * kPacketSocketBufferSize;
+/// A lower bound of what a socket is charged for a frame beyond its size.
+constexpr std::size_t kMinSocketFrameCharge = 256;
 
 /// Copying a small frame costs less than the kernel's handling of several buffers.
 ssize_t write_frame(int descriptor, std::span<const iovec> buffers) {
@@ -63,14 +69,29 @@ std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_hea
 }
 
 DevicePort::DevicePort(FileDescriptor descriptor)
-    : descriptor_(std::move(descriptor)), arena_(kBatchByteLimit + kSpacePerFrame) {}
+    : descriptor_(std::move(descriptor)), is_socket_(isfdtype(descriptor_.get(), S_IFSOCK) == 1) {}
 
 std::span<const std::span<std::uint8_t>> DevicePort::receive_packets() {
+  // The ports of a thread share it, so that it stays in the cache and an idle VM has none.
+  thread_local PacketArena arena(kBatchByteLimit + kSpacePerFrame);
+  if (backlog_timer_.has_expired()) {
+    counters_.expired_count += discard_queued();
+  }
   received_.clear();
-  arena_.clear();
+  arena.clear();
+  const bool has_backlog = read_frames(arena);
+  if (!has_backlog || backlog_charge_ >= kMaxQueueCharge) {
+    backlog_charge_ = 0;
+    backlog_timer_.record_batch(false);
+  }
+  backlog_timer_.record_batch(has_backlog);
+  return received_;
+}
+
+bool DevicePort::read_frames(PacketArena& arena) {
   for (std::size_t count = 0;
-       count < kReceiveBatchSize && arena_.get_free_space().size() >= kSpacePerFrame; ++count) {
-    const ssize_t size = read_frame(arena_.get_free_space().data());
+       count < kReceiveBatchSize && arena.get_free_space().size() >= kSpacePerFrame; ++count) {
+    const ssize_t size = read_frame(arena.get_free_space().data());
     if (size < 0 && errno == EINVAL) {
       // The kernel has dropped a frame whose offload it cannot describe.
       ++counters_.malformed_count;
@@ -78,11 +99,13 @@ std::span<const std::span<std::uint8_t>> DevicePort::receive_packets() {
     }
     if (size < 0) {
       is_deleted_ |= errno == EBADFD;
-      break;
+      return false;
     }
-    add_frame(arena_.allocate(std::min<std::size_t>(size, kMaxFrameSize)));
+    backlog_charge_ +=
+        is_socket_ ? size + kMinSocketFrameCharge : kMaxQueueCharge / kTunQueueLength;
+    add_frame(arena.allocate(std::min<std::size_t>(size, kMaxFrameSize)), arena);
   }
-  return received_;
+  return true;
 }
 
 void DevicePort::send_packets(std::span<const std::span<std::uint8_t>> packets) {
@@ -97,6 +120,8 @@ std::size_t DevicePort::discard_queued() {
           errno == EINVAL)) {
     ++count;
   }
+  backlog_charge_ = 0;
+  backlog_timer_.record_batch(false);
   return count;
 }
 
@@ -127,14 +152,14 @@ ssize_t DevicePort::read_frame(std::uint8_t* buffer) {
   return static_cast<ssize_t>(sizeof(OffloadHeader)) + size;
 }
 
-void DevicePort::add_frame(std::span<std::uint8_t> bytes) {
+void DevicePort::add_frame(std::span<std::uint8_t> bytes, PacketArena& arena) {
   if (bytes.size() < sizeof(OffloadHeader) || !accept_frame(bytes.subspan(sizeof(OffloadHeader)))) {
     return;
   }
   const std::size_t link_header_size = get_link_header().size();
   OffloadHeader header = *reinterpret_cast<const OffloadHeader*>(bytes.data());
   header.checksum_start -= link_header_size;
-  if (!expand_packet(header, bytes.subspan(sizeof header + link_header_size), arena_, received_)) {
+  if (!expand_packet(header, bytes.subspan(sizeof header + link_header_size), arena, received_)) {
     ++counters_.malformed_count;
   }
 }

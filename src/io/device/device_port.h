@@ -3,6 +3,7 @@
 #include <functional>
 #include <vector>
 
+#include "io/backlog_timer.h"
 #include "io/device/offload.h"
 #include "io/device/packet_port.h"
 #include "io/file_descriptor.h"
@@ -14,6 +15,8 @@ struct DeviceCounters {
   std::uint64_t malformed_count = 0;
   /// Packets that the kernel refused, for example because the interface is down.
   std::uint64_t send_error_count = 0;
+  /// Frames that were discarded because the reader is overloaded: see BacklogTimer.
+  std::uint64_t expired_count = 0;
 };
 
 /// The thread-safe part of DevicePort::send_packets. Returns the number of refused packets.
@@ -50,13 +53,18 @@ class DevicePort : public PacketPort {
   virtual bool accept_frame(std::span<const std::uint8_t> frame) = 0;
 
  private:
+  /// Appends one batch to `received_`. Returns false if it emptied the queue.
+  bool read_frames(PacketArena& arena);
   /// Like read(2), with kMaxFrameSize bytes at `buffer`.
   ssize_t read_frame(std::uint8_t* buffer);
-  void add_frame(std::span<std::uint8_t> bytes);
+  void add_frame(std::span<std::uint8_t> bytes, PacketArena& arena);
 
   FileDescriptor descriptor_;
   SegmentSizeLookup find_segment_size_;
-  PacketArena arena_;
+  bool is_socket_;
+  BacklogTimer backlog_timer_;
+  /// What was read since the timer started. After a full queue's worth, no older frame remains.
+  std::size_t backlog_charge_ = 0;
   std::vector<std::span<std::uint8_t>> received_;
   bool is_deleted_ = false;
   DeviceCounters counters_;

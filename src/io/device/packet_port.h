@@ -15,7 +15,7 @@ class PacketPort {
   virtual int get_descriptor() const = 0;
 
   /// Returns a bounded batch of queued packets without blocking. The caller may modify their
-  /// bytes, which stay valid until the next call.
+  /// bytes, which stay valid until this thread's next call on any port.
   virtual std::span<const std::span<std::uint8_t>> receive_packets() = 0;
 
   /// Sends or drops each packet without blocking, and keeps no reference to it.

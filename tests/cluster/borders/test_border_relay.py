@@ -9,7 +9,8 @@ import pytest
 from dev_cluster import wait_until
 
 SERVER = ("198.51.100.1", 7000)
-FLOW_COUNT = 40
+BORDER_COUNT = 8
+FLOW_COUNT = 100
 
 
 def count_answered_flows(clients, server):
@@ -30,7 +31,8 @@ def count_answered_flows(clients, server):
 
 @pytest.mark.parametrize("fast_path", ["auto", "off"])
 def test_replies_are_relayed_until_the_path_is_repaired(create_cluster, fast_path):
-    cluster = create_cluster().start("--hosts", 5, f"--agent-argument=--fast-path={fast_path}",
+    cluster = create_cluster().start("--hosts", 5, "--borders", BORDER_COUNT,
+                                     f"--agent-argument=--fast-path={fast_path}",
                                      f"--border-argument=--fast-path={fast_path}")
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
     server.bind(SERVER)
@@ -41,13 +43,15 @@ def test_replies_are_relayed_until_the_path_is_repaired(create_cluster, fast_pat
     # No station has this MAC address, so both packet paths of the border lose their frames silently.
     cluster.run_in("border-0", "ip", "neighbor", "replace", *neighbor, "lladdr", "02:00:00:00:00:01")
     fault_time = time.monotonic()
+    wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1, timeout=5)
+    print(f"the relay for an idle host starts {time.monotonic() - fault_time:.2f} s after the fault")
 
     def are_all_replies_relayed():
         return count_answered_flows(clients, server) == FLOW_COUNT and any(
-            cluster.get_metric(peer, "blocknat_border_relayed_packets_total") for peer in ("border-1", "border-2"))
+            cluster.get_metric(f"border-{index}", "blocknat_border_relayed_packets_total")
+            for index in range(1, BORDER_COUNT))
 
     wait_until(are_all_replies_relayed, timeout=5)
-    print(f"replies are relayed {time.monotonic() - fault_time:.1f} s after the fault")
     assert cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1
     assert cluster.get_metric("border-0", "blocknat_border_condition", condition="healthy") == 1
 
