@@ -21,6 +21,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   gateway.accept_ipv4_frame(bytes);
   gateway.answer_arp_request(bytes);
 
+  if (bytes.size() >= sizeof(Ipv4Header) && header.checksum_start == 0) {
+    header.checksum_start = find_segmented_udp_header(bytes);
+  }
   PacketArena arena(kMaxExpandedSize);
   std::vector<std::span<std::uint8_t>> segments;
   if (!expand_packet(header, bytes, arena, segments)) {
