@@ -49,7 +49,7 @@ Result<RunSettings> resolve_settings(const RunOptions& options) {
                             parse_interval("--switch-interval", options.switch_interval));
   settings.switch_interval_us = to_microseconds(switch_interval);
   settings.requires_pinning = options.pins_cpus.value_or(false);
-  if (options.pins_cpus.value_or(true)) {
+  if (options.pins_cpus.value_or(options.machines.empty())) {
     settings.pinned_cpus = list_allowed_cpus();
   }
   for (const std::string& machine : options.machines) {
