@@ -37,6 +37,10 @@ void add_machine_options(CLI::App& command, RunOptions& options) {
                   "Minimum time between the bundles of a busy switch")
       ->capture_default_str()
       ->needs(rack_network);
+  group
+      .add_flag("--compress-bundles", options.settings.compresses_bundles,
+                "Compress the bundles between switches, for a slow network")
+      ->needs(rack_network);
 }
 
 void add_run_options(CLI::App& command, RunOptions& options) {

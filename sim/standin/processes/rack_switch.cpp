@@ -20,6 +20,8 @@ constexpr std::uint16_t kSwitchPort = 7431;
 constexpr std::uint32_t kDeviceQueueLength = 32000;
 /// The outer IPv4 and UDP headers, and one record header.
 constexpr std::uint32_t kEncapsulationOverhead = 28 + link::kRecordHeaderSize;
+/// A border sends 260,000 datagrams/s at peak, which would take most of one thread.
+constexpr std::size_t kBorderQueueCount = 3;
 constexpr int kMaxReceiveBatchesPerFlush = 64;
 
 Status configure_device(std::uint32_t mtu, const std::vector<Ipv4Address>& addresses) {
@@ -46,37 +48,51 @@ void wait_until_readable(int descriptor) {
 }  // namespace
 
 Result<std::unique_ptr<RackSwitch>> RackSwitch::start(const RunContext& context) {
-  const RunSettings& settings = context.settings;
-  const Ipv4Address address(settings.machine_addresses.at(settings.machine_index));
-  BLOCKNAT_ASSIGN_OR_RETURN(mtu, find_interface(address).and_then(query_interface_mtu));
-  BLOCKNAT_ASSIGN_OR_RETURN(device, TunPort::open(kDeviceName, /*is_multi_queue=*/false));
-  BLOCKNAT_RETURN_IF_ERROR(
-      configure_device(std::min<std::uint32_t>(mtu, UINT16_MAX) - kEncapsulationOverhead,
-                       context.layout.local_rack_addresses));
-  BLOCKNAT_ASSIGN_OR_RETURN(send_socket, DatagramSocket::open({.local = {address, 0}}));
-  BLOCKNAT_ASSIGN_OR_RETURN(receive_socket,
-                            DatagramSocket::open({.local = {address, kSwitchPort}}));
-  return std::unique_ptr<RackSwitch>(new RackSwitch(
-      settings, std::move(device), std::move(send_socket), std::move(receive_socket)));
+  std::unique_ptr<RackSwitch> rack_switch(new RackSwitch(context.settings));
+  BLOCKNAT_RETURN_IF_ERROR(rack_switch->open_device(context.layout));
+  BLOCKNAT_RETURN_IF_ERROR(rack_switch->start_threads());
+  return rack_switch;
 }
 
-RackSwitch::RackSwitch(const RunSettings& settings, std::unique_ptr<TunPort> device,
-                       std::unique_ptr<DatagramSocket> send_socket,
-                       std::unique_ptr<DatagramSocket> receive_socket)
-    : settings_(settings),
-      device_(std::move(device)),
-      send_socket_(std::move(send_socket)),
-      receive_socket_(std::move(receive_socket)),
-      sender_(std::bind_front(&RackSwitch::run_sender, this)),
-      receiver_(std::bind_front(&RackSwitch::run_receiver, this)) {}
+Status RackSwitch::open_device(const Layout& layout) {
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      mtu,
+      find_interface(get_machine_address(settings_.machine_index)).and_then(query_interface_mtu));
+  if (if_nametoindex(kDeviceName) != 0) {
+    return make_error("interface {} exists: another run uses --rack-network on this machine",
+                      kDeviceName);
+  }
+  const bool has_border = std::ranges::any_of(layout.borders, &launcher::NodeSpec::is_local);
+  while (queues_.size() < (has_border ? kBorderQueueCount : 1)) {
+    BLOCKNAT_ASSIGN_OR_RETURN(queue, TunPort::open(kDeviceName, /*is_multi_queue=*/true));
+    queues_.push_back(std::move(queue));
+  }
+  return configure_device(
+      std::min<std::uint32_t>(mtu, RackTrunk::kMaxBundleSize) - kEncapsulationOverhead,
+      layout.local_rack_addresses);
+}
 
-void RackSwitch::run_sender(const std::stop_token& stop_token) {
+Status RackSwitch::start_threads() {
+  const Ipv4Address address = get_machine_address(settings_.machine_index);
+  for (const auto& queue : queues_) {
+    BLOCKNAT_ASSIGN_OR_RETURN(trunk, RackTrunk::open({address, 0}, settings_.compresses_bundles));
+    threads_.emplace_back(std::bind_front(&RackSwitch::run_sender, this), std::ref(*queue),
+                          std::move(trunk));
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(trunk,
+                            RackTrunk::open({address, kSwitchPort}, settings_.compresses_bundles));
+  threads_.emplace_back(std::bind_front(&RackSwitch::run_receiver, this), std::move(trunk));
+  return {};
+}
+
+void RackSwitch::run_sender(const std::stop_token& stop_token, TunPort& queue,
+                            RackTrunk trunk) const {
   pthread_setname_np(pthread_self(), "switch-send");
-  Bundler bundler(*send_socket_);
+  Bundler bundler(trunk);
   while (!stop_token.stop_requested()) {
-    wait_until_readable(device_->get_descriptor());
+    wait_until_readable(queue.get_descriptor());
     const MonotonicTime start_time = get_monotonic_time();
-    const bool is_drained = bundle_queued_packets(bundler);
+    const bool is_drained = bundle_queued_packets(queue, bundler);
     bundler.flush();
     if (is_drained) {
       std::this_thread::sleep_until(start_time + settings_.switch_interval_us * 1us);
@@ -84,15 +100,15 @@ void RackSwitch::run_sender(const std::stop_token& stop_token) {
   }
 }
 
-bool RackSwitch::bundle_queued_packets(Bundler& bundler) {
+bool RackSwitch::bundle_queued_packets(TunPort& queue, Bundler& bundler) const {
   for (int batch = 0; batch < kMaxReceiveBatchesPerFlush; ++batch) {
-    const auto packets = device_->receive_packets();
+    const auto packets = queue.receive_packets();
     if (packets.empty()) {
       return true;
     }
     for (const std::span<std::uint8_t> packet : packets) {
       if (const std::optional<std::uint32_t> machine = find_machine(packet)) {
-        const Endpoint peer{Ipv4Address(settings_.machine_addresses[*machine]), kSwitchPort};
+        const Endpoint peer{get_machine_address(*machine), kSwitchPort};
         std::ranges::copy(packet, link::append_packet(bundler, peer, 0, packet.size()));
       }
     }
@@ -100,24 +116,27 @@ bool RackSwitch::bundle_queued_packets(Bundler& bundler) {
   return false;
 }
 
-void RackSwitch::run_receiver(const std::stop_token& stop_token) {
+void RackSwitch::run_receiver(const std::stop_token& stop_token, RackTrunk trunk) const {
   pthread_setname_np(pthread_self(), "switch-receive");
-  std::vector<std::span<std::uint8_t>> packets;
   while (!stop_token.stop_requested()) {
-    wait_until_readable(receive_socket_->get_descriptor());
-    packets.clear();
-    for (const Datagram& datagram : receive_socket_->receive_datagrams()) {
-      if (std::ranges::count(settings_.machine_addresses, datagram.peer.address.get_value()) == 0) {
-        continue;
-      }
-      link::RecordReader reader(datagram.bytes);
-      for (link::Record record; reader.read_record(record);) {
-        if (find_machine(record.packet) == settings_.machine_index) {
-          packets.push_back(record.packet);
-        }
-      }
+    wait_until_readable(trunk.get_socket().get_descriptor());
+    trunk.receive_bundles([this](const Datagram& bundle) { deliver_bundle(bundle); });
+  }
+}
+
+void RackSwitch::deliver_bundle(const Datagram& bundle) const {
+  const std::vector<std::uint32_t>& machines = settings_.machine_addresses;
+  const auto sender = std::ranges::find(machines, bundle.peer.address.get_value());
+  if (sender == machines.end()) {
+    return;
+  }
+  // Linux returns a flow through the queue that delivered it, so a machine's replies share bundles.
+  const int descriptor = queues_[(sender - machines.begin()) % queues_.size()]->get_descriptor();
+  link::RecordReader reader(bundle.bytes);
+  for (link::Record record; reader.read_record(record);) {
+    if (find_machine(record.packet) == settings_.machine_index) {
+      write_packets(descriptor, {}, {&record.packet, 1});
     }
-    write_packets(device_->get_descriptor(), {}, packets);
   }
 }
 

@@ -3,8 +3,8 @@
 #include <memory>
 #include <thread>
 
-#include "io/datagram/datagram_socket.h"
 #include "io/device/tun_port.h"
+#include "sim/standin/processes/rack_trunk.h"
 #include "sim/standin/processes/run_context.h"
 
 namespace blocknat::sim {
@@ -21,23 +21,25 @@ class RackSwitch {
   static Result<std::unique_ptr<RackSwitch>> start(const RunContext& context);
 
  private:
-  RackSwitch(const RunSettings& settings, std::unique_ptr<TunPort> device,
-             std::unique_ptr<DatagramSocket> send_socket,
-             std::unique_ptr<DatagramSocket> receive_socket);
+  explicit RackSwitch(const RunSettings& settings) : settings_(settings) {}
 
-  void run_sender(const std::stop_token& stop_token);
-  /// Returns true if the device's queue is empty.
-  bool bundle_queued_packets(Bundler& bundler);
-  void run_receiver(const std::stop_token& stop_token);
+  Status open_device(const Layout& layout);
+  Status start_threads();
+  void run_sender(const std::stop_token& stop_token, TunPort& queue, RackTrunk trunk) const;
+  /// Returns true if `queue` is empty.
+  bool bundle_queued_packets(TunPort& queue, Bundler& bundler) const;
+  void run_receiver(const std::stop_token& stop_token, RackTrunk trunk) const;
+  void deliver_bundle(const Datagram& bundle) const;
   /// Returns the index of the machine that has the packet's destination address, if any.
   std::optional<std::uint32_t> find_machine(std::span<const std::uint8_t> packet) const;
+  Ipv4Address get_machine_address(std::uint32_t machine_index) const {
+    return Ipv4Address(settings_.machine_addresses[machine_index]);
+  }
 
   const RunSettings& settings_;
-  std::unique_ptr<TunPort> device_;
-  std::unique_ptr<DatagramSocket> send_socket_;
-  std::unique_ptr<DatagramSocket> receive_socket_;
-  std::jthread sender_;
-  std::jthread receiver_;
+  std::vector<std::unique_ptr<TunPort>> queues_;
+  /// A sender per queue, and one receiver.
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace blocknat::sim

@@ -41,6 +41,10 @@ struct RunSettings {
   std::uint32_t rack_network = 0;
   /// The minimum time between the bundles that a busy rack switch sends to one machine.
   std::uint32_t switch_interval_us = 1000;
+  /// Cuts the bytes between rack switches, because the simulated payloads repeat. It is off because
+  /// real traffic would gain little. Turn it on if the network between the machines cannot carry a
+  /// border's bytes (journal/separate-machines.md).
+  bool compresses_bundles = false;
   std::string work_directory;
   std::string credentials_directory;
 };
@@ -49,7 +53,7 @@ BOOST_DESCRIBE_STRUCT(RunSettings, (),
                        internet_worker_count, batch_interval_us, pinned_cpus, requires_pinning,
                        agent_arguments, border_arguments, controller_arguments, machine_addresses,
                        machine_index, loopback_network, rack_network, switch_interval_us,
-                       work_directory, credentials_directory))
+                       compresses_bundles, work_directory, credentials_directory))
 
 struct WorkerSpec {
   Endpoint endpoint;
