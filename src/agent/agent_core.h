@@ -84,7 +84,7 @@ class AgentCore {
   const AgentCounters& get_counters() const { return counters_; }
 
  private:
-  static constexpr std::size_t kBatchSize = 64;
+  static constexpr std::size_t kBatchSize = nat::kStageWidth;
 
   /// What the packet path needs of each host, in one dense array.
   struct HostSlot {

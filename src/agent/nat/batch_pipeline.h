@@ -18,7 +18,6 @@ struct PacketContext {
   Packet* packet;
   TranslatorState* state;
   std::uint64_t hash;
-  const void* bucket;
   /// A flow that probably is the packet's, or null.
   Flow* flow;
   std::uint32_t flow_index;
@@ -52,7 +51,7 @@ inline void prefetch_translators(std::span<PacketContext> contexts, Packet* pack
 }
 
 template <Direction PacketDirection>
-void prefetch_buckets(std::span<PacketContext> contexts, MonotonicTime current_time) {
+void hash_packets(std::span<PacketContext> contexts, MonotonicTime current_time) {
   const TranslatorState* previous_state = nullptr;
   for (PacketContext& context : contexts) {
     TranslatorState& state = *context.state;
@@ -60,19 +59,32 @@ void prefetch_buckets(std::span<PacketContext> contexts, MonotonicTime current_t
       advance_time(state, current_time);
     }
     context.hash = state.flows.hash_key(peek_packet_key<PacketDirection>(*context.packet));
-    context.bucket = state.flows.get_index(PacketDirection).locate_bucket(context.hash);
-  }
-  for (const PacketContext& context : contexts) {
-    __builtin_prefetch(context.bucket);
+    state.flows.get_index(PacketDirection).prefetch_address(context.hash);
   }
 }
 
 template <Direction PacketDirection>
-void prefetch_flows(std::span<PacketContext> contexts) {
+void prefetch_buckets(std::span<PacketContext> contexts) {
+  for (const PacketContext& context : contexts) {
+    __builtin_prefetch(context.state->flows.get_index(PacketDirection).locate_bucket(context.hash));
+  }
+}
+
+template <Direction PacketDirection>
+void find_candidates(std::span<PacketContext> contexts) {
   for (PacketContext& context : contexts) {
-    FlowTable& flows = context.state->flows;
+    const FlowTable& flows = context.state->flows;
     context.flow_index = flows.get_index(PacketDirection).find_candidate(context.hash);
-    context.flow = context.flow_index == kNoIndex ? nullptr : &flows[context.flow_index];
+    if (context.flow_index != kNoIndex) {
+      flows.prefetch_address(context.flow_index);
+    }
+  }
+}
+
+inline void prefetch_flows(std::span<PacketContext> contexts) {
+  for (PacketContext& context : contexts) {
+    context.flow =
+        context.flow_index == kNoIndex ? nullptr : &context.state->flows[context.flow_index];
     if (context.flow != nullptr) {
       __builtin_prefetch(context.flow);
     }
@@ -159,9 +171,10 @@ void run_batch_pipeline(std::span<Packet> packets, MonotonicTime current_time,
   run_overlapped_stages(
       Chunk(contexts.data(), packets.size()),
       [&](Chunk chunk) { prefetch_translators(chunk, &packets[chunk.data() - contexts.data()]); },
-      [&](Chunk chunk) { prefetch_buckets<PacketDirection>(chunk, current_time); },
-      [](Chunk chunk) { prefetch_flows<PacketDirection>(chunk); },
-      [](Chunk chunk) { prefetch_vms(chunk); },
+      [&](Chunk chunk) { hash_packets<PacketDirection>(chunk, current_time); },
+      [](Chunk chunk) { prefetch_buckets<PacketDirection>(chunk); },
+      [](Chunk chunk) { find_candidates<PacketDirection>(chunk); },
+      [](Chunk chunk) { prefetch_flows(chunk); }, [](Chunk chunk) { prefetch_vms(chunk); },
       [&](Chunk chunk) { translate_packets<PacketDirection>(chunk, handle_packet); });
 }
 

@@ -22,8 +22,10 @@ constexpr Duration kMaxTimerDelay = (FlowTable::kMaxTimerTicks - 1) * kTickMs * 
 
 bool exceeds_table_share(const TranslatorState& state, std::uint64_t vm_count,
                          std::uint64_t total_count, std::uint64_t limit) {
-  return total_count >= limit ||
-         (vm_count >= kTableShareFactor * (limit - total_count) && state.vm_indexes.size() > 1);
+  if (total_count + vm_count / kTableShareFactor < limit) [[likely]] {
+    return false;
+  }
+  return total_count >= limit || state.vm_indexes.size() > 1;
 }
 
 std::optional<RefusalReason> check_limits(const TranslatorState& state, const Vm& vm) {

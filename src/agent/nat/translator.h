@@ -30,7 +30,7 @@ void translate_inbound(std::span<Packet> packets, MonotonicTime current_time);
 
 /// The NAT of one host: flows, ports and holds. It performs no I/O and is single-threaded.
 /// `current_time` never decreases between calls. Every configuration method is idempotent.
-class Translator {
+class Translator : public TableObject {
  public:
   /// `sink` outlives the translator.
   Translator(const TranslatorOptions& options, TranslatorSink& sink, MonotonicTime current_time);

@@ -125,7 +125,7 @@ struct alignas(64) TranslatorState {
     flow.last_activity_ms = static_cast<std::uint32_t>(clock.get_elapsed_ms());
   }
   void prefetch_packet_fields() const { prefetch_range(this, &counters.queued_packets); }
-  void prefetch_flow_fields() const { prefetch_range(&pools, &expiry); }
+  void prefetch_flow_fields() const { prefetch_range(&pools, &next_pool_index); }
   std::uint64_t get_tuple_count() const {
     return counters.live_flow_count + counters.held_tuple_count;
   }
@@ -158,16 +158,6 @@ struct alignas(64) TranslatorState {
   bool has_control_update = false;
   bool is_control_plane_reachable = true;
   std::uint32_t pending_cost = 0;
-  TranslatorOptions options;
-  std::vector<Vm> vms;
-  FlowTable flows;
-  TranslatorCounters counters;
-
-  alignas(64) std::vector<Pool> pools;
-  Random random;
-
-  DestinationTable destinations;
-
   ExpiryProgress expiry;
   /// The earliest deadline of a pending packet or a datagram in reassembly, or an earlier time.
   MonotonicTime buffer_deadline = kNoDeadline;
@@ -175,6 +165,16 @@ struct alignas(64) TranslatorState {
   MonotonicTime evaluation_deadline = kNoDeadline;
   /// When an unfinished evaluation continues at `next_pool_index`.
   MonotonicTime evaluation_resume_time = kNoDeadline;
+  TranslatorOptions options;
+  TableVector<Vm> vms;
+  FlowTable flows;
+  TranslatorCounters counters;
+
+  alignas(64) TableVector<Pool> pools;
+  Random random;
+
+  DestinationTable destinations;
+
   std::size_t next_pool_index = 0;
   HoldQueue holds;
   StrayTable strays;

@@ -4,8 +4,8 @@
 #include <bit>
 #include <cstdint>
 #include <span>
-#include <vector>
 
+#include "agent/nat/tables/table_memory.h"
 #include "agent/nat/types/config.h"
 
 namespace blocknat::nat {
@@ -151,11 +151,11 @@ class BlockSet {
   std::uint32_t usable_block_count_ = 0;
   std::uint32_t recalled_block_count_ = 0;
   std::uint32_t version_ = 1;
-  std::vector<Block> blocks_;
+  TableVector<Block> blocks_;
   /// A copy of the group of the lowest usable chunk, from which most ports come.
   ChunkGroup lowest_group_;
   /// Sorted by address and group index. None is empty.
-  std::vector<ChunkGroup> groups_;
+  TableVector<ChunkGroup> groups_;
 };
 
 }  // namespace blocknat::nat

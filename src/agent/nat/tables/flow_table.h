@@ -2,7 +2,6 @@
 
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
-#include <vector>
 
 #include "agent/nat/tables/hash_index.h"
 #include "agent/nat/types/status.h"
@@ -134,6 +133,7 @@ class FlowTable {
     deferred_insertions_.clear();
   }
 
+  void prefetch_address(std::uint32_t index) const { flows_.prefetch_address(index); }
   void prefetch_timer(std::uint32_t index) const { __builtin_prefetch(&timers_[index]); }
   /// Prefetches for one more insert_flow than at the last call.
   void prefetch_free_entry() {
@@ -180,7 +180,7 @@ class FlowTable {
   HashIndex inbound_index_{2 * kStageWidth};
   Slab<Flow, &Flow::destination_index> flows_;
   PagedArray<std::uint8_t> timers_;
-  std::vector<std::pair<std::uint64_t, std::uint32_t>> deferred_insertions_;
+  TableVector<std::pair<std::uint64_t, std::uint32_t>> deferred_insertions_;
 };
 
 }  // namespace blocknat::nat

@@ -29,6 +29,8 @@ class HashIndex {
   /// different offsets, so that they do not split in the same batch.
   explicit HashIndex(std::uint32_t split_offset = 0) : split_offset_(split_offset) {}
 
+  /// Prefetches what locate_bucket reads.
+  void prefetch_address(std::uint64_t hash) const { pages_.prefetch_address(hash); }
   /// Returns the cache line that a lookup of `hash` reads first.
   const void* locate_bucket(std::uint64_t hash) const {
     return &pages_.find_page(hash)[get_home_position(hash)];

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 #include <utility>
-#include <vector>
 
 #include "agent/nat/tables/paged_array.h"
 #include "base/hash.h"
@@ -42,6 +41,9 @@ class HashPages {
   }
 
   Page& find_page(std::uint64_t hash) const { return *directory_[hash >> 32 & directory_mask_]; }
+  void prefetch_address(std::uint64_t hash) const {
+    __builtin_prefetch(static_cast<const void*>(&directory_[hash >> 32 & directory_mask_]));
+  }
   Page& get_page(std::uint32_t page_index) const { return *directory_[page_index]; }
   std::uint32_t get_page_count() const { return pages_->get_size(); }
 
@@ -70,7 +72,7 @@ class HashPages {
   static_assert(PagedArray<Page>::kElementsPerPage == 1);
 
   /// A page that the current round has not split yet appears in both halves.
-  std::vector<Page*> directory_;
+  TableVector<Page*> directory_;
   std::uint32_t directory_mask_ = 0;
   std::uint32_t split_threshold_ = SplitLoad;
   /// Out of line, because lookups do not read it and many tables share a few cache lines.

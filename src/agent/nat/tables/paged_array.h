@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <vector>
 
 #include "agent/nat/tables/table_memory.h"
 
@@ -29,6 +28,11 @@ class PagedArray {
     pages_.emplace_back(page);
   }
 
+  /// Prefetches the address of the page of `index`.
+  void prefetch_address(std::uint32_t index) const {
+    __builtin_prefetch(pages_.data() + index / kElementsPerPage);
+  }
+
   std::uint32_t get_size() const {
     return static_cast<std::uint32_t>(pages_.size()) * kElementsPerPage;
   }
@@ -44,7 +48,7 @@ class PagedArray {
     }
   };
 
-  std::vector<std::unique_ptr<Element, PageDeleter>> pages_;
+  TableVector<std::unique_ptr<Element, PageDeleter>> pages_;
 };
 
 }  // namespace blocknat::nat

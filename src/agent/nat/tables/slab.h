@@ -20,6 +20,8 @@ class Slab {
   Record& operator[](std::uint32_t index) { return records_[index]; }
   const Record& operator[](std::uint32_t index) const { return records_[index]; }
 
+  void prefetch_address(std::uint32_t index) const { records_.prefetch_address(index); }
+
   /// Returns what allocate_index will return. That record already exists.
   std::uint32_t get_next_index() const {
     return free_count_ == 0 ? index_limit_ : free_lists_[(free_count_ - 1) % kFreeListCount];

@@ -6,12 +6,12 @@
 
 namespace blocknat::nat {
 
+inline constexpr std::ptrdiff_t kCacheLineSize = 64;
 /// Enough items for a prefetch to complete before the next stage reads its target.
 inline constexpr std::size_t kStageWidth = 128;
 
 /// Prefetches the bytes from `begin`, which is the start of a cache line, up to `end`.
 [[gnu::always_inline]] inline void prefetch_range(const void* begin, const void* end) {
-  constexpr std::ptrdiff_t kCacheLineSize = 64;
   const auto* const bytes = static_cast<const std::byte*>(begin);
   const std::ptrdiff_t size = static_cast<const std::byte*>(end) - bytes;
   for (std::ptrdiff_t offset = 0; offset < size; offset += kCacheLineSize) {

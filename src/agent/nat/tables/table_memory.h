@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <functional>
+#include <vector>
 
 namespace blocknat::nat {
 
@@ -11,6 +12,33 @@ inline constexpr std::size_t kTablePageSize = 16384;
 /// with large tables gets them from transparent huge pages, which removes most TLB misses.
 void* allocate_table_page();
 void free_table_page(void* page);
+
+/// Returns `size` uninitialized bytes, aligned to a cache line, for a small object on the packet
+/// path. Thread-safe. A prefetch from a small page stalls on its TLB miss; one from these does not.
+void* allocate_table_object(std::size_t size);
+void free_table_object(void* object, std::size_t size);
+
+/// A base of the classes whose heap instances come from allocate_table_object.
+struct TableObject {
+  static void* operator new(std::size_t size) { return allocate_table_object(size); }
+  static void operator delete(void* object, std::size_t size) { free_table_object(object, size); }
+};
+
+template <typename Element>
+struct TableAllocator {
+  using value_type = Element;
+
+  Element* allocate(std::size_t count) {
+    return static_cast<Element*>(allocate_table_object(count * sizeof(Element)));
+  }
+  void deallocate(Element* elements, std::size_t count) {
+    free_table_object(static_cast<void*>(elements), count * sizeof(Element));
+  }
+  bool operator==(const TableAllocator&) const = default;
+};
+
+template <typename Element>
+using TableVector = std::vector<Element, TableAllocator<Element>>;
 
 /// allocate_table_page calls `handler` while few free pages remain. The
 /// handler may arrange a later call of add_table_region, but must not allocate table pages.
