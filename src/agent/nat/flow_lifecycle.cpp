@@ -47,23 +47,28 @@ std::optional<RefusalReason> check_limits(const TranslatorState& state, const Vm
   return std::nullopt;
 }
 
-void start_connection(TranslatorState& state, Vm& vm, std::uint32_t flow_index) {
+[[gnu::always_inline]] inline void start_connection(TranslatorState& state, Vm& vm,
+                                                    std::uint32_t flow_index) {
   if (const std::uint32_t rate = state.pools[vm.pool_index].config.max_connection_rate_per_vm;
       rate != 0) {
     vm.connection_limiter.consume_token(state.clock.get_current_time(), rate);
   }
   ++vm.created_flows;
   ++state.counters.created_flows;
-  activate_flow(state, flow_index, FlowState::Opening);
+  [[clang::always_inline]] activate_flow(state, flow_index, FlowState::Opening);
 }
 
 void start_timer(TranslatorState& state, std::uint32_t flow_index, std::int64_t delay_ms) {
   state.flows.schedule_timer(flow_index, get_tick_after(state.clock.get_elapsed_ms() + delay_ms));
 }
 
+[[gnu::noinline]] void log_event(TranslatorState& state, const Flow& flow, FlowEvent event) {
+  state.sink.record_flow_event(event, describe_flow(state, flow));
+}
+
 void report_event(TranslatorState& state, const Flow& flow, FlowEvent event) {
   if (state.vms[flow.vm_index].flow_log) [[unlikely]] {
-    state.sink.record_flow_event(event, describe_flow(state, flow));
+    log_event(state, flow, event);
   }
 }
 
@@ -162,7 +167,7 @@ tl::expected<std::uint32_t, RefusalReason> create_flow(TranslatorState& state, V
   if (!tuple) {
     return tl::unexpected(tuple.error());
   }
-  return start_flow(state, vm_index, parsed.source.port, key, *tuple);
+  [[clang::always_inline]] return start_flow(state, vm_index, parsed.source.port, key, *tuple);
 }
 
 std::uint32_t start_flow(TranslatorState& state, VmIndex vm_index, std::uint16_t private_port,

@@ -1,12 +1,12 @@
 #include "agent/nat/holds.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "agent/nat/error_replies.h"
 #include "agent/nat/packet_path.h"
 #include "agent/nat/port_allocator.h"
+#include "agent/nat/tables/coarse_window.h"
 #include "agent/nat/tables/stages.h"
 
 namespace blocknat::nat {
@@ -14,17 +14,6 @@ namespace {
 
 /// Limits the records of tuples that are not held. Those of held tuples are bounded by the holds.
 constexpr std::size_t kMaxStrayRecords = 65536;
-
-/// Returns true if the sequence numbers of `stray` may include one in the window of `hold`.
-bool overlaps_window(const StrayRecord& stray, const Hold& hold) {
-  if (hold.window_log2 >= 31) {
-    return true;
-  }
-  const std::uint32_t center = std::uint32_t{hold.sequence_prefix} << 16;
-  const std::uint32_t radius = 1U << hold.window_log2;
-  return is_sequence_between(stray.min_sequence, center - radius, center + radius) ||
-         is_sequence_between(center - radius, stray.min_sequence, stray.max_sequence);
-}
 
 /// Queues `hold` again if a stray packet has restarted it. Returns false if it has ended.
 bool restart_hold(TranslatorState& state, const Hold& hold) {
@@ -39,11 +28,44 @@ bool restart_hold(TranslatorState& state, const Hold& hold) {
   // Each packet restarts the hold once, so the range of sequence numbers starts again.
   const StrayRecord stray = std::exchange(*record, {record->expiry_ms, record->packet_count});
   if (stray.expiry_ms < state.clock.get_elapsed_ms() ||
-      (key.protocol == IpProtocol::Tcp && !overlaps_window(stray, hold))) {
+      (key.protocol == IpProtocol::Tcp &&
+       !CoarseWindow{hold.window_code}.overlaps_range(stray.min_sequence, stray.max_sequence))) {
     return false;
   }
   state.holds.add_hold(get_tick_after(stray.expiry_ms), hold);
   return true;
+}
+
+/// Prefetches what free_tuple reads for each of `holds`.
+void prefetch_tuples(const TranslatorState& state, const HoldGroup& holds) {
+  const DestinationTable& destinations = state.destinations;
+  for (const Hold& hold : holds) {
+    __builtin_prefetch(&destinations[hold.destination_index]);
+    __builtin_prefetch(&state.vms[hold.vm_index]);
+  }
+  Selection<Hold> last_holds;
+  Selection<Hold> array_holds;
+  Selection<Hold> other_vm_holds;
+  for (const Hold& hold : holds) {
+    const Destination& destination = destinations[hold.destination_index];
+    const Pool& pool = state.pools[destination.pool_index];
+    __builtin_prefetch(&pool.blocks.get_chunk_block(hold.chunk_index));
+    __builtin_prefetch(&pool.busiest_destination_index);
+    last_holds.add_if(destination.tuple_count == 1, hold);
+    array_holds.add_if(destination.ports.has_array(), hold);
+    other_vm_holds.add_if(destination.first_vm_index != hold.vm_index, hold);
+  }
+  for (const Hold* hold : last_holds.get_items()) {
+    const DestinationKey key = destinations[hold->destination_index].get_key();
+    __builtin_prefetch(destinations.get_index().locate_bucket(destinations.hash_key(key)));
+    prefetch_destination_exclusion(state, key.protocol, key.remote);
+  }
+  for (const Hold* hold : array_holds.get_items()) {
+    destinations[hold->destination_index].ports.prefetch_word(hold->chunk_index);
+  }
+  for (const Hold* hold : other_vm_holds.get_items()) {
+    destinations.prefetch_count(hold->destination_index, hold->vm_index);
+  }
 }
 
 bool is_tuple_held(const TranslatorState& state, BlockLocation location,
@@ -63,14 +85,11 @@ bool covers_endpoint(const TranslatorState& state, BlockLocation location, Endpo
 }  // namespace
 
 void start_hold(TranslatorState& state, const Flow& flow, std::int64_t expiry_ms) {
-  // The radius also covers the low 16 bits of the acknowledgment number, which are not stored.
-  const std::uint32_t radius = get_scaled_window(flow.vm_tcp) + kMinTcpHistory + UINT16_MAX;
   const Hold hold{.destination_index = flow.destination_index,
+                  .bit_index = state.get_pool(flow).blocks.get_bit_index(flow.public_port),
                   .chunk_index = flow.chunk_index,
                   .vm_index = flow.vm_index,
-                  .bit_index = state.get_pool(flow).blocks.get_bit_index(flow.public_port),
-                  .window_log2 = static_cast<std::uint8_t>(std::bit_width(radius)),
-                  .sequence_prefix = static_cast<std::uint16_t>(flow.vm_tcp.acknowledgment >> 16)};
+                  .window_code = CoarseWindow::cover_receive_window(flow.vm_tcp).code};
   if (expiry_ms < state.clock.get_elapsed_ms()) {
     free_tuple(state, hold.vm_index, {hold.destination_index, hold.get_position()});
   } else {
@@ -81,32 +100,14 @@ void start_hold(TranslatorState& state, const Flow& flow, std::int64_t expiry_ms
 std::size_t expire_holds(TranslatorState& state, std::int64_t tick) {
   HoldGroup due_holds;
   state.holds.take_due_holds(tick, due_holds);
-  DestinationTable& destinations = state.destinations;
-  run_stages(
-      std::span<const Hold>(due_holds.data(), due_holds.size()),
-      [&](const Hold& hold) { __builtin_prefetch(&destinations[hold.destination_index]); },
-      [&](const Hold& hold) {
-        const Destination& destination = destinations[hold.destination_index];
-        destination.ports.prefetch_word(hold.chunk_index);
-        destinations.prefetch_count(hold.destination_index, hold.vm_index);
-        __builtin_prefetch(&state.vms[hold.vm_index]);
-        __builtin_prefetch(&state.pools[destination.pool_index].blocks);
-        __builtin_prefetch(&state.pools[destination.pool_index].busiest_destination_index);
-        if (destination.tuple_count == 1) {
-          __builtin_prefetch(
-              destinations.get_index().locate_bucket(destinations.hash_key(destination.get_key())));
-          prefetch_destination_exclusion(state, destination.protocol, destination.get_key().remote);
-        }
-      },
-      [&](const Hold& hold) {
-        const Pool& pool = state.pools[destinations[hold.destination_index].pool_index];
-        __builtin_prefetch(&pool.blocks.get_chunk_block(hold.chunk_index));
-      },
-      [&](const Hold& hold) {
-        if (state.strays.is_empty() || !restart_hold(state, hold)) {
-          free_tuple(state, hold.vm_index, {hold.destination_index, hold.get_position()});
-        }
-      });
+  prefetch_tuples(state, due_holds);
+  for (const Hold& hold : due_holds) {
+    const IpProtocol protocol = state.destinations[hold.destination_index].protocol;
+    if (state.strays.get_last_expiry_ms(protocol) < state.clock.get_elapsed_ms() ||
+        !restart_hold(state, hold)) {
+      free_tuple(state, hold.vm_index, {hold.destination_index, hold.get_position()});
+    }
+  }
   return due_holds.size();
 }
 
@@ -135,8 +136,10 @@ void handle_stray_packet(TranslatorState& state, const Packet& packet, const Par
     // The tuple may be reserved.
     cancel_reservations_toward(state, {parsed.source, entry->second.pool_index, parsed.protocol});
   }
-  stray.expiry_ms = state.clock.get_elapsed_ms() +
-                    to_milliseconds(state.pools[entry->second.pool_index].config.reuse_delay);
+  state.strays.set_expiry(
+      stray, parsed.protocol,
+      state.clock.get_elapsed_ms() +
+          to_milliseconds(state.pools[entry->second.pool_index].config.reuse_delay));
   if (parsed.protocol == IpProtocol::Tcp) {
     const std::uint32_t sequence = read_tcp_segment(packet, parsed).sequence;
     stray.min_sequence = std::min(stray.min_sequence, sequence);

@@ -1,25 +1,9 @@
 #include "agent/nat/new_flow_prefetcher.h"
 
-#include <array>
+#include "agent/nat/tables/stages.h"
 
 namespace blocknat::nat {
 namespace {
-
-/// A subset of a group. It is built without branches, whose outcomes would be random.
-class Selection {
- public:
-  void add_if(bool condition, const FirstPacket& entry) {
-    entries_[entry_count_] = &entry;
-    entry_count_ += condition;
-  }
-  std::span<const FirstPacket* const> get_entries() const {
-    return {entries_.data(), entry_count_};
-  }
-
- private:
-  std::array<const FirstPacket*, kStageWidth> entries_;
-  std::size_t entry_count_ = 0;
-};
 
 void prefetch_pools(std::span<FirstPacket> entries) {
   for (FirstPacket& entry : entries) {
@@ -33,19 +17,19 @@ void prefetch_pools(std::span<FirstPacket> entries) {
   }
 }
 
-void prefetch_ports(const Selection& known_destinations) {
-  Selection large_destinations;
-  Selection shared_destinations;
-  for (const FirstPacket* entry : known_destinations.get_entries()) {
+void prefetch_ports(const Selection<FirstPacket>& known_destinations) {
+  Selection<FirstPacket> large_destinations;
+  Selection<FirstPacket> shared_destinations;
+  for (const FirstPacket* entry : known_destinations.get_items()) {
     const Destination& destination = entry->state->destinations[entry->destination_index];
     destination.ports.prefetch_header(entry->pool->blocks);
     large_destinations.add_if(destination.ports.has_array(), *entry);
     shared_destinations.add_if(destination.first_vm_index != entry->packet->vm_index, *entry);
   }
-  for (const FirstPacket* entry : shared_destinations.get_entries()) {
+  for (const FirstPacket* entry : shared_destinations.get_items()) {
     entry->state->destinations.prefetch_count(entry->destination_index, entry->packet->vm_index);
   }
-  for (const FirstPacket* entry : large_destinations.get_entries()) {
+  for (const FirstPacket* entry : large_destinations.get_items()) {
     entry->state->destinations[entry->destination_index].ports.prefetch_open_chunk(
         entry->pool->blocks);
   }
@@ -58,7 +42,7 @@ void prefetch_new_flows(std::span<FirstPacket> entries) {
   for (const FirstPacket& entry : entries) {
     entry.state->flows.prefetch_free_entry();
   }
-  Selection known_destinations;
+  Selection<FirstPacket> known_destinations;
   for (FirstPacket& entry : entries) {
     const DestinationTable& destinations = entry.state->destinations;
     entry.destination_index = destinations.get_index().guess_index(entry.destination_hash);

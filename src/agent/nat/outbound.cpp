@@ -103,8 +103,9 @@ void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPa
   mark_forwarded(state, flow, packet, parsed);
 }
 
-void forward_first_packet(TranslatorState& state, std::uint32_t flow_index, Packet& packet,
-                          const ParsedPacket& parsed) {
+[[gnu::always_inline]] inline void forward_first_packet(TranslatorState& state,
+                                                        std::uint32_t flow_index, Packet& packet,
+                                                        const ParsedPacket& parsed) {
   Flow& flow = state.flows[flow_index];
   if (parsed.kind == PacketKind::Tcp) {
     const std::uint8_t window_scale = process_handshake_options(state, packet, parsed);
@@ -205,7 +206,7 @@ Outcome translate_packet(TranslatorState& state, Packet& packet, const ParsedPac
   const std::uint32_t flow_index = state.flows.find_flow(
       Direction::Outbound, make_packet_key<Direction::Outbound>(packet, parsed));
   if (flow_index == kNoIndex || parsed.kind == PacketKind::EchoReply) {
-    return open_flow(state, packet, parsed, is_overloaded);
+    [[clang::always_inline]] return open_flow(state, packet, parsed, is_overloaded);
   }
   if (is_tcp_syn(packet, parsed)) [[unlikely]] {
     return handle_repeated_syn(state, flow_index, packet, parsed);

@@ -33,8 +33,8 @@ void drop_unparsed_packet(TranslatorState& state, Direction direction, const Pac
                           const ParsedPacket& parsed, ParseStatus status);
 
 /// Parses `packet` and removes its padding. Returns false if it was dropped.
-inline bool parse_or_drop_packet(TranslatorState& state, Direction direction, Packet& packet,
-                                 ParsedPacket& parsed) {
+[[gnu::always_inline]] inline bool parse_or_drop_packet(TranslatorState& state, Direction direction,
+                                                        Packet& packet, ParsedPacket& parsed) {
   const ParseStatus status = parse_packet({packet.data, packet.length}, parsed);
   packet.length = std::min<std::uint32_t>(packet.length, parsed.total_length);
   if (status != ParseStatus::Ok) [[unlikely]] {

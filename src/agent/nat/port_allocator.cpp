@@ -88,7 +88,7 @@ bool hold_if_stray(TranslatorState& state, const DestinationKey& key,
   }
   const Tuple tuple = reserve_tuple(state, kNoVm, key, destination_index, position);
   state.holds.add_hold(get_tick_after(stray->expiry_ms),
-                       {tuple.destination_index, position.chunk_index, kNoVm, position.bit_index});
+                       {tuple.destination_index, position.bit_index, position.chunk_index, kNoVm});
   return true;
 }
 

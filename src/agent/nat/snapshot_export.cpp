@@ -118,8 +118,7 @@ void encode_hold(const TranslatorState& state, std::int64_t tick, const Hold& ho
                state.vms[hold.vm_index].is_attached ? hold.vm_index : kNoVm,
                *message.mutable_tuple());
   message.set_remaining_ms(get_remaining_ms(state, tick * kTickMs));
-  message.set_window_log2(hold.window_log2);
-  message.set_sequence_prefix(hold.sequence_prefix);
+  message.set_window_code(hold.window_code);
 }
 
 void encode_stray(const TranslatorState& state, const FlowKey& key, const StrayRecord& stray,

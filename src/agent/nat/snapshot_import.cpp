@@ -177,9 +177,8 @@ Status import_hold(TranslatorState& state, const Snapshot::Hold& message) {
   const auto remaining_ms = static_cast<std::int64_t>(std::min(message.remaining_ms(), kMaxHoldMs));
   state.holds.add_hold(
       get_tick_after(state.clock.get_elapsed_ms() + remaining_ms),
-      {flow.destination_index, flow.chunk_index, flow.vm_index,
-       blocks.get_bit_index(flow.public_port), static_cast<std::uint8_t>(message.window_log2()),
-       static_cast<std::uint16_t>(message.sequence_prefix())});
+      {flow.destination_index, blocks.get_bit_index(flow.public_port), flow.chunk_index,
+       flow.vm_index, static_cast<std::uint16_t>(message.window_code())});
   return {};
 }
 
@@ -188,8 +187,9 @@ Status import_stray(TranslatorState& state, const Snapshot::Stray& message) {
   if (key == FlowKey{}) {
     return make_error("invalid stray record: its key is zero");
   }
-  state.strays[key] = {state.clock.get_elapsed_ms() + message.remaining_ms(), 1,
-                       message.min_sequence(), message.max_sequence()};
+  StrayRecord& stray = state.strays[key] = {0, 1, message.min_sequence(), message.max_sequence()};
+  state.strays.set_expiry(stray, key.get_protocol(),
+                          state.clock.get_elapsed_ms() + message.remaining_ms());
   return {};
 }
 

@@ -48,7 +48,6 @@ struct alignas(64) Vm {
   /// At most the shortest timeout of a live flow.
   std::uint16_t live_timer_ms = 0;
   std::uint16_t closed_timer_ms = 0;
-  std::uint32_t reuse_delay_ms = 0;
 };
 
 /// A first packet that waits for a grant.

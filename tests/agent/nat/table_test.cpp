@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/nat/tables/coarse_window.h"
 #include "agent/nat/tables/hash_index.h"
 #include "agent/nat/tables/paged_map.h"
 #include "base/random.h"
@@ -43,6 +44,24 @@ TEST(PagedMapTest, AgreesWithAMapWhileItGrows) {
     table.visit_entries([&](std::uint64_t key, std::uint32_t count) { counts[key] += count; });
     EXPECT_EQ(counts, expected_counts);
     EXPECT_EQ(table.get_entry_count(), expected_counts.size());
+  }
+}
+
+TEST(CoarseWindowTest, CoversTheReceiveWindowAndLittleMore) {
+  Random random(1);
+  for (int step = 0; step < 100000; ++step) {
+    const TcpPeerState receiver{.acknowledgment = static_cast<std::uint32_t>(random()),
+                                .max_window = static_cast<std::uint16_t>(random()),
+                                .window_scale = static_cast<std::uint8_t>(random.draw_below(15))};
+    const auto covers_offset = [&](std::uint32_t offset) {
+      const std::uint32_t sequence = receiver.acknowledgment + offset;
+      return CoarseWindow::cover_receive_window(receiver).overlaps_range(sequence, sequence);
+    };
+    const std::uint32_t radius = get_scaled_window(receiver) + kMinTcpHistory;
+    ASSERT_TRUE(covers_offset(-radius) && covers_offset(0) && covers_offset(radius));
+    if (radius < 1U << 28) {
+      ASSERT_FALSE(covers_offset(5 * radius) || covers_offset(-5 * radius));
+    }
   }
 }
 

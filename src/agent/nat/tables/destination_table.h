@@ -78,11 +78,9 @@ class DestinationTable {
         hash_key(key), [&](std::uint32_t index) { return destinations_[index].get_key() == key; });
   }
 
-  /// Prefetches the VM's count, if it is stored outside the record.
+  /// Prefetches the count of a VM other than the destination's first.
   void prefetch_count(std::uint32_t index, VmIndex vm_index) const {
-    if (destinations_[index].first_vm_index != vm_index) {
-      __builtin_prefetch(other_vm_counts_.locate_entry({index, vm_index}));
-    }
+    __builtin_prefetch(other_vm_counts_.locate_entry({index, vm_index}));
   }
   std::uint32_t get_next_index() const { return destinations_.get_next_index(); }
 

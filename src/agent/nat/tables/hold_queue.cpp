@@ -2,7 +2,7 @@
 
 namespace blocknat::nat {
 
-void HoldQueue::add_hold(std::int64_t tick, const Hold& hold) {
+HoldQueue::Segment& HoldQueue::find_open_segment(std::int64_t tick) {
   std::uint32_t& first_index = first_segments_.try_emplace(tick, kNoIndex).first->second;
   if (first_index == kNoIndex ||
       segments_[first_index].hold_count == segments_[first_index].holds.size()) {
@@ -12,8 +12,7 @@ void HoldQueue::add_hold(std::int64_t tick, const Hold& hold) {
     first_index = index;
     prefetch_object(segments_[segments_.get_next_index()]);
   }
-  Segment& segment = segments_[first_index];
-  segment.holds[segment.hold_count++] = hold;
+  return segments_[first_index];
 }
 
 void HoldQueue::take_due_holds(std::int64_t tick, HoldGroup& holds) {
@@ -21,6 +20,7 @@ void HoldQueue::take_due_holds(std::int64_t tick, HoldGroup& holds) {
   if (entry == first_segments_.end()) {
     return;
   }
+  open_segments_ = {};
   std::uint32_t& first_index = entry->second;
   while (first_index != kNoIndex &&
          holds.size() + segments_[first_index].hold_count <= HoldGroup::capacity()) {

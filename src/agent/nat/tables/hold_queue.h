@@ -12,18 +12,17 @@
 namespace blocknat::nat {
 
 /// A tuple whose flow has ended and that no other VM may use yet (S10).
-struct Hold {
-  std::uint32_t destination_index = 0;
+struct [[gnu::packed]] Hold {
+  std::uint32_t destination_index : 24 = 0;
+  std::uint8_t bit_index = 0;
   std::uint16_t chunk_index = 0;
   VmIndex vm_index = 0;
-  std::uint8_t bit_index = 0;
-  /// TCP: the last receive window lies within 2^window_log2 of `sequence_prefix << 16`.
-  std::uint8_t window_log2 = 0;
-  std::uint16_t sequence_prefix = 0;
+  /// TCP: CoarseWindow::code of the VM's last receive window.
+  std::uint16_t window_code = 0;
 
   PortPosition get_position() const { return {chunk_index, bit_index}; }
 };
-static_assert(sizeof(Hold) == 12);
+static_assert(sizeof(Hold) == 10);
 
 using HoldGroup = boost::container::static_vector<Hold, kStageWidth>;
 
@@ -31,7 +30,13 @@ using HoldGroup = boost::container::static_vector<Hold, kStageWidth>;
 /// bitmap says that a tuple is held, and StrayTable records the packets that restart a hold.
 class HoldQueue {
  public:
-  void add_hold(std::int64_t tick, const Hold& hold);
+  void add_hold(std::int64_t tick, const Hold& hold) {
+    OpenSegment& open = open_segments_[tick & 1];
+    if (open.tick != tick || open.segment->hold_count == open.segment->holds.size()) [[unlikely]] {
+      open = {tick, &find_open_segment(tick)};
+    }
+    open.segment->holds[open.segment->hold_count++] = hold;
+  }
 
   /// Moves holds of `tick` to the empty `holds`. It stays empty only if there are none.
   void take_due_holds(std::int64_t tick, HoldGroup& holds);
@@ -55,12 +60,22 @@ class HoldQueue {
  private:
   struct alignas(64) Segment {
     std::uint32_t next_index;
-    std::uint32_t hold_count;
-    std::array<Hold, 20> holds;
+    std::uint16_t hold_count;
+    std::array<Hold, 25> holds;
 
     std::span<const Hold> get_holds() const { return {holds.data(), hold_count}; }
   };
 
+  struct OpenSegment {
+    std::int64_t tick = -1;
+    Segment* segment = nullptr;
+  };
+
+  /// Returns the first segment of `tick`, after prepending one unless it has room.
+  Segment& find_open_segment(std::int64_t tick);
+
+  /// A cache by the parity of the tick: the flows that retire together have two adjacent ticks.
+  std::array<OpenSegment, 2> open_segments_;
   Slab<Segment, &Segment::next_index> segments_;
   boost::unordered_flat_map<std::int64_t, std::uint32_t> first_segments_;
 };

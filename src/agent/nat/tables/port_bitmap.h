@@ -63,12 +63,10 @@ class PortBitmap {
     const std::uint32_t chunk_index = blocks.prefetch_open_chunk(array_->get_full_chunks());
     __builtin_prefetch(array_->get_words() + std::min(chunk_index, array_->chunk_capacity));
   }
-  /// Prefetches what clear_port reads, without reading the array. Exact up to 64 chunks.
+  /// Prefetches what clear_port reads from an array of up to 64 chunks.
   void prefetch_word(std::uint32_t chunk_index) const {
-    if (has_array_) {
-      __builtin_prefetch(array_);
-      __builtin_prefetch(reinterpret_cast<const std::byte*>(array_) + Array::get_size(chunk_index));
-    }
+    __builtin_prefetch(array_);
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(array_) + Array::get_size(chunk_index));
   }
 
   std::size_t get_array_size() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <span>
 
@@ -23,6 +24,21 @@ template <typename Object>
 void prefetch_object(const Object& object) {
   prefetch_range(&object, &object + 1);
 }
+
+/// A subset of a group. It is built without branches, whose outcomes would be random.
+template <typename Item>
+class Selection {
+ public:
+  void add_if(bool condition, const Item& item) {
+    items_[item_count_] = &item;
+    item_count_ += condition;
+  }
+  std::span<const Item* const> get_items() const { return {items_.data(), item_count_}; }
+
+ private:
+  std::array<const Item*, kStageWidth> items_;
+  std::size_t item_count_ = 0;
+};
 
 /// Calls `process` for consecutive groups of at most kStageWidth items.
 template <typename Item, typename Function>

@@ -27,12 +27,14 @@ struct TableObject {
 template <typename Element>
 struct TableAllocator {
   using value_type = Element;
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): an element may be a pointer.
+  static constexpr std::size_t kElementSize = sizeof(Element);
 
   Element* allocate(std::size_t count) {
-    return static_cast<Element*>(allocate_table_object(count * sizeof(Element)));
+    return static_cast<Element*>(allocate_table_object(count * kElementSize));
   }
   void deallocate(Element* elements, std::size_t count) {
-    free_table_object(static_cast<void*>(elements), count * sizeof(Element));
+    free_table_object(static_cast<void*>(elements), count * kElementSize);
   }
   bool operator==(const TableAllocator&) const = default;
 };
