@@ -67,7 +67,14 @@ std::optional<Frame> run_program(const BpfObject& object, const char* name,
   options.data_size_out = output.size();
   options.ctx_in = &context;
   options.ctx_size_in = sizeof context;
-  EXPECT_EQ(bpf_prog_test_run_opts(object.get_program_descriptor(name), &options), 0);
+  // BPF_F_TEST_SKB_CHECKSUM_COMPLETE checks that a NIC's sum of the frame stays right. Older
+  // kernels reject it.
+  options.flags = std::string_view(name) == "forward_inbound" ? 1U << 2U : 0;
+  int result = bpf_prog_test_run_opts(object.get_program_descriptor(name), &options);
+  if (result == -EINVAL && std::exchange(options.flags, 0) != 0) {
+    result = bpf_prog_test_run_opts(object.get_program_descriptor(name), &options);
+  }
+  EXPECT_EQ(result, 0);
   output.resize(options.data_size_out);
   if (options.retval != TC_ACT_REDIRECT) {
     EXPECT_EQ(output, input);

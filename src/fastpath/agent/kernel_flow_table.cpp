@@ -9,9 +9,9 @@
 namespace blocknat::fastpath {
 namespace {
 
-/// The coarse clock lags by up to one timer interrupt (10 ms at 100 Hz), and a tick is rounded
-/// down.
-constexpr Duration kMaxClockLag = 12ms;
+/// The coarse clock and the programs' copy of it each lag by up to one timer interrupt (10 ms at
+/// 100 Hz), and a tick is rounded down.
+constexpr Duration kMaxClockLag = 22ms;
 /// Keeps tick differences inside a signed 32-bit number.
 constexpr Duration kMaxIdleTimeout = 240h;
 
@@ -62,6 +62,7 @@ KernelFlowTable::KernelFlowTable(const BpfObject& object, const AgentSettings& s
       entries_(object.get_array<FlowEntry>("flow_entries")),
       flow_buckets_(object.get_array<FlowBucket>("flow_buckets")),
       destination_buckets_(object.get_array<FlowBucket>("destination_buckets")),
+      offer_buckets_(object.get_array<FlowBucket>("offer_buckets")),
       entry_counts_(kMaxVmPortCount) {}
 
 nat::OffloadHandle KernelFlowTable::install_flow(const nat::OffloadedFlow& flow,
@@ -147,7 +148,8 @@ bool KernelFlowTable::offer_ports(const nat::PortOffer& offer, std::uint16_t vm_
     return false;
   }
   FlowEntry entry = make_entry(offer.pattern, vm_port_index);
-  const KeyLocation location = locate_destination(entry.get_private_key(offer.pattern.protocol));
+  const FlowHash hash = hash_flow(entry.get_private_key(offer.pattern.protocol), settings_);
+  const KeyLocation location{offer_buckets_[hash.get_offer_bucket_index()], hash.tag};
   std::uint32_t* reference = add_reference(location, kEndOfOfferIndex);
   if (reference == nullptr) {
     return false;
@@ -198,14 +200,12 @@ KernelFlowTable::KeyLocation KernelFlowTable::locate_flow(const FlowKey& key) {
   return {flow_buckets_[hash.bucket_index], hash.tag};
 }
 
-KernelFlowTable::KeyLocation KernelFlowTable::locate_destination(const FlowKey& key) {
-  const FlowHash hash = hash_flow(key, settings_);
-  return {destination_buckets_[hash.get_destination_bucket_index()], hash.tag};
-}
-
 KernelFlowTable::KeyLocation KernelFlowTable::locate_exclusion(const nat::Exclusion& exclusion) {
   const FlowKey key = make_key(exclusion.protocol, exclusion.private_endpoint, exclusion.remote);
-  return key.local_address == 0 ? locate_destination(key) : locate_flow(key);
+  const FlowHash hash = hash_flow(key, settings_);
+  return {key.local_address == 0 ? destination_buckets_[hash.get_destination_bucket_index()]
+                                 : flow_buckets_[hash.bucket_index],
+          hash.tag};
 }
 
 std::uint32_t* KernelFlowTable::add_reference(KeyLocation location, std::uint32_t index) {

@@ -54,7 +54,6 @@ class KernelFlowTable {
   };
 
   KeyLocation locate_flow(const FlowKey& key);
-  KeyLocation locate_destination(const FlowKey& key);
   KeyLocation locate_exclusion(const nat::Exclusion& exclusion);
   /// Returns the new reference, or null if the bucket is full.
   std::uint32_t* add_reference(KeyLocation location, std::uint32_t index);
@@ -67,6 +66,7 @@ class KernelFlowTable {
   std::span<FlowEntry> entries_;
   std::span<FlowBucket> flow_buckets_;
   std::span<FlowBucket> destination_buckets_;
+  std::span<FlowBucket> offer_buckets_;
   /// Every entry that has been used is below this.
   std::uint32_t index_limit_ = kFirstEntryIndex;
   std::vector<std::uint32_t> free_indexes_;

@@ -158,6 +158,8 @@ static_assert(sizeof(FlowEntry) == 64);
 
 inline constexpr uint32_t kBucketSize = 15;
 inline constexpr uint32_t kFlowBucketsPerDestinationBucket = 4;
+/// Few enough to stay in the cache and the TLB.
+inline constexpr uint32_t kOfferBucketCount = 2048;
 inline constexpr uint32_t kEntryIndexMask = (1U << 22U) - 1;
 
 /// One cache line of the index, which holds both keys of each flow. A reference is 0, or a key's
@@ -176,6 +178,7 @@ struct FlowHash {
   constexpr uint32_t get_destination_bucket_index() const {
     return bucket_index / kFlowBucketsPerDestinationBucket;
   }
+  constexpr uint32_t get_offer_bucket_index() const { return bucket_index % kOfferBucketCount; }
   constexpr bool matches_reference(uint32_t reference) const {
     return (reference ^ tag) <= kEntryIndexMask;
   }

@@ -7,7 +7,9 @@
 
 BLOCKNAT_BPF_MAP(opening_queue, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::OpeningQueue, 1,
                  BPF_F_MMAPABLE);
-// Indexes the offers and the exclusions of destinations. The daemon sets its capacity.
+BLOCKNAT_BPF_MAP(offer_buckets, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::FlowBucket,
+                 blocknat::fastpath::kOfferBucketCount, BPF_F_MMAPABLE);
+// The exclusions of destinations. The daemon sets its capacity.
 BLOCKNAT_BPF_MAP(destination_buckets, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::FlowBucket, 1,
                  BPF_F_MMAPABLE);
 
@@ -53,7 +55,7 @@ inline uint32_t* find_reference_for_new_key(FlowBucket* bucket, FlowHash hash) {
 inline uint32_t* find_offer(FlowKey key, uint32_t interface_index, const AgentSettings& settings) {
   key.local_port = 0;
   const FlowHash hash = hash_flow(key, settings);
-  FlowBucket* bucket = find_element(destination_buckets, hash.get_destination_bucket_index());
+  FlowBucket* bucket = find_element(offer_buckets, hash.get_offer_bucket_index());
   const Candidate offer = find_candidate<Direction::Outbound>(bucket, key, hash, interface_index);
   return offer.entry != nullptr && offer.entry->offer.protocol == key.protocol ? offer.reference
                                                                                : nullptr;

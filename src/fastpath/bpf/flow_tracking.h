@@ -8,6 +8,8 @@
 
 BLOCKNAT_BPF_MAP(vm_ports, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::VmPort,
                  blocknat::fastpath::kMaxVmPortCount, BPF_F_MMAPABLE);
+// The low halves of `jiffies` and of the tick that was read during it.
+BLOCKNAT_BPF_MAP(clock_cache, BPF_MAP_TYPE_ARRAY, uint64_t, 1, 0);
 // The daemon sets the capacity of these two.
 BLOCKNAT_BPF_MAP(flow_entries, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::FlowEntry, 1,
                  BPF_F_MMAPABLE);
@@ -47,8 +49,19 @@ struct FlowLookup {
   VmInterface vm;
 };
 
+/// The kernel inlines the helper for `jiffies`, but not the one for the clock.
 inline uint32_t read_tick() {
-  return call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift;
+  const auto jiffies = static_cast<uint32_t>(call_helper<BPF_FUNC_jiffies64, uint64_t>());
+  volatile uint64_t* cache = find_element(clock_cache, 0);
+  if (cache == nullptr) {
+    return 0;
+  }
+  if (const uint64_t cached = *cache; cached >> 32U == jiffies) {
+    return cached;
+  }
+  const uint32_t tick = call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >> kTickShift;
+  *cache = uint64_t{jiffies} << 32U | tick;
+  return tick;
 }
 
 /// Sets the key and the hash, and starts to load the bucket, so that its cache miss overlaps the
@@ -72,6 +85,7 @@ bool start_lookup(const __sk_buff& buffer, const AgentSettings& settings, FlowLo
   if (const volatile FlowBucket* bucket = find_element(flow_buckets, lookup.hash.bucket_index)) {
     make_opaque(bucket->overflow_count);
   }
+  lookup.tick = read_tick();
   return true;
 }
 
@@ -218,7 +232,6 @@ bool match_flow(const __sk_buff& buffer, FlowLookup& lookup) {
   const auto [entry, entry_index, reference] =
       find_candidate<PacketDirection>(find_element(flow_buckets, lookup.hash.bucket_index),
                                       lookup.key, lookup.hash, buffer.ifindex);
-  lookup.tick = read_tick();  // This call overlaps the entry's cache miss.
   if (entry == nullptr || !acquire_lock(entry->lock, protocol)) {
     return false;
   }

@@ -15,6 +15,7 @@ struct TcpHeaderCopy {
 
 /// Returns the window scale option of the SYN whose TCP header is at `offset`. Returns -1 if an MSS
 /// option is not the first, where every common stack puts it and clamp_segment_size looks for it.
+// NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
 BLOCKNAT_BPF_FUNCTION int read_syn_options(__sk_buff* buffer, uint32_t offset, uint64_t length) {
   TcpHeaderCopy header{};
   // This form proves both bounds of the length to the verifier of Linux 6.1.
