@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/if_packet.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -17,6 +19,8 @@ namespace blocknat::bench {
 namespace {
 
 constexpr std::size_t kVxlanEncapsulationSize = 50;
+/// 198.18.0.0/16.
+constexpr std::uint32_t kServerPrefix = 0xc612;
 /// PACKET_FANOUT_FLAG_IGNORE_OUTGOING, which headers before Linux 6.2 lack.
 constexpr int kFanoutIgnoreOutgoing = 0x4000;
 
@@ -30,9 +34,9 @@ void set_option(const FileDescriptor& descriptor, int level, int option, const V
 void accept_only_server_traffic(const FileDescriptor& descriptor, std::uint32_t packet_offset) {
   auto program = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, packet_offset + 12),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, 0xc612, 2, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kServerPrefix, 2, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, packet_offset + 16),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, 0xc612, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kServerPrefix, 0, 1),
       BPF_STMT(BPF_RET, UINT32_MAX),
       BPF_STMT(BPF_RET, 0),
   });
@@ -51,6 +55,37 @@ void steer_by_dscp(const FileDescriptor& descriptor, int group_id, std::uint32_t
              sock_fprog{program.size(), program.data()});
 }
 
+FileDescriptor open_fanout_socket(const PathEnd& end) {
+  FileDescriptor descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK, 0));
+  set_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20);
+  set_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20);
+  set_option(descriptor, SOL_PACKET, PACKET_QDISC_BYPASS, 1);
+  accept_only_server_traffic(descriptor, SKF_NET_OFF + end.encapsulation_size);
+  const sockaddr_ll address{.sll_family = AF_PACKET,
+                            .sll_protocol = convert_byte_order(kEtherTypeAll),
+                            .sll_ifindex = static_cast<int>(if_nametoindex(end.device.c_str()))};
+  BLOCKNAT_CHECK(
+      bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
+  steer_by_dscp(descriptor, address.sll_ifindex, SKF_NET_OFF + end.encapsulation_size);
+  return descriptor;
+}
+
+FileDescriptor attach_to_tap_device(const std::string& name) {
+  FileDescriptor descriptor(open("/dev/net/tun", O_RDWR | O_NONBLOCK));
+  ifreq request{};
+  name.copy(request.ifr_name, sizeof request.ifr_name - 1);
+  request.ifr_flags = IFF_TAP | IFF_NO_PI;
+  BLOCKNAT_CHECK(ioctl(descriptor.get(), TUNSETIFF, &request) == 0, "name={} errno={}", name,
+                 errno);
+  return descriptor;
+}
+
+bool is_from_server(std::span<const std::uint8_t> frame) {
+  return view_header<EthernetHeader>(frame.data()).type.get() == kEtherTypeIpv4 &&
+         view_header<Ipv4Header>(&frame[sizeof(EthernetHeader)]).source.get() >> 16U ==
+             kServerPrefix;
+}
+
 }  // namespace
 
 FrameSocket::Batch::Batch() {
@@ -60,22 +95,14 @@ FrameSocket::Batch::Batch() {
   }
 }
 
-FrameSocket::FrameSocket(const Tap& tap, unsigned thread_index)
-    : thread_index_(thread_index), packet_offset_(sizeof(EthernetHeader) + tap.encapsulation_size) {
-  const FileDescriptor network_namespace(open(tap.namespace_path.c_str(), O_RDONLY));
+FrameSocket::FrameSocket(const PathEnd& end, unsigned thread_index)
+    : is_tap_device_(end.is_tap_device),
+      thread_index_(thread_index),
+      packet_offset_(sizeof(EthernetHeader) + end.encapsulation_size) {
+  const FileDescriptor network_namespace(open(end.namespace_path.c_str(), O_RDONLY));
   BLOCKNAT_CHECK(setns(network_namespace.get(), CLONE_NEWNET) == 0, "namespace_path={}",
-                 tap.namespace_path);
-  descriptor_.reset(socket(AF_PACKET, SOCK_RAW | SOCK_NONBLOCK, 0));
-  set_option(descriptor_, SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20);
-  set_option(descriptor_, SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20);
-  set_option(descriptor_, SOL_PACKET, PACKET_QDISC_BYPASS, 1);
-  accept_only_server_traffic(descriptor_, SKF_NET_OFF + tap.encapsulation_size);
-  const sockaddr_ll address{.sll_family = AF_PACKET,
-                            .sll_protocol = convert_byte_order(kEtherTypeAll),
-                            .sll_ifindex = static_cast<int>(if_nametoindex(tap.device.c_str()))};
-  BLOCKNAT_CHECK(
-      bind(descriptor_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0);
-  steer_by_dscp(descriptor_, address.sll_ifindex, SKF_NET_OFF + tap.encapsulation_size);
+                 end.namespace_path);
+  descriptor_ = is_tap_device_ ? attach_to_tap_device(end.device) : open_fanout_socket(end);
 }
 
 std::span<std::uint8_t> FrameSocket::start_frame(std::span<const std::uint8_t> outer_headers) {
@@ -120,15 +147,37 @@ void FrameSocket::queue_packet(std::span<std::uint8_t> packet) {
 }
 
 void FrameSocket::flush_packets() {
-  if (queued_count_ != 0) {
-    // A packet that the kernel refuses shows as a lost exchange.
-    sendmmsg(descriptor_.get(), queued_.messages.data(), std::exchange(queued_count_, 0), 0);
+  // A packet that the kernel refuses shows as a lost exchange.
+  const unsigned count = std::exchange(queued_count_, 0);
+  if (is_tap_device_) {
+    for (const iovec& buffer : std::span(queued_.buffers).first(count)) {
+      std::ignore = write(descriptor_.get(), buffer.iov_base, buffer.iov_len);
+    }
+  } else if (count != 0) {
+    sendmmsg(descriptor_.get(), queued_.messages.data(), count, 0);
   }
+}
+
+int FrameSocket::receive_frames() {
+  if (!is_tap_device_) {
+    return recvmmsg(descriptor_.get(), received_.messages.data(), kBatchSize, 0, nullptr);
+  }
+  int count = 0;
+  while (count < std::ssize(received_.frames)) {
+    const std::span frame(received_.frames[count]);
+    const ssize_t size = read(descriptor_.get(), frame.data(), frame.size());
+    if (size <= 0) {
+      break;
+    }
+    received_.messages[count].msg_len = size;
+    count += is_from_server(frame) ? 1 : 0;
+  }
+  return count;
 }
 
 bool FrameSocket::receive_packets(
     const std::function<void(std::span<const std::uint8_t>)>& handler) {
-  const int count = recvmmsg(descriptor_.get(), received_.messages.data(), kBatchSize, 0, nullptr);
+  const int count = receive_frames();
   for (received_index_ = 0; received_index_ < count; ++received_index_) {
     const std::span frame(received_.frames[received_index_]);
     handler(frame.first(received_.messages[received_index_].msg_len).subspan(packet_offset_));

@@ -12,20 +12,22 @@
 namespace blocknat::bench {
 
 /// Where one end of the exchanges sits.
-struct Tap {
+struct PathEnd {
   std::string namespace_path;
   std::string device;
   /// The bytes between the Ethernet header and the packet: 0, or a Geneve or VXLAN encapsulation.
   unsigned encapsulation_size = 0;
+  /// `device` is a TAP device, which one thread reads and writes as a virtual machine monitor does.
+  bool is_tap_device = false;
 };
 
 /// Batched IPv4 packet I/O for one thread. Each packet carries its thread's index in its DSCP
 /// field, which steers it to that thread's socket at the other end.
 class FrameSocket {
  public:
-  /// The sockets of a tap must be created in the order of `thread_index`. Moves the calling thread
-  /// into the tap's namespace.
-  FrameSocket(const Tap& tap, unsigned thread_index);
+  /// The sockets of an end must be created in the order of `thread_index`. Moves the calling thread
+  /// into the end's namespace.
+  FrameSocket(const PathEnd& end, unsigned thread_index);
 
   /// Each returns the space for the next packet, which queue_packet then takes.
   std::span<std::uint8_t> start_frame(std::span<const std::uint8_t> outer_headers);
@@ -55,7 +57,11 @@ class FrameSocket {
     std::array<mmsghdr, kBatchSize> messages{};
   };
 
+  /// Returns the number of frames that it has put in `received_`, or -1.
+  int receive_frames();
+
   FileDescriptor descriptor_;
+  bool is_tap_device_;
   unsigned thread_index_;
   std::size_t packet_offset_;
   Batch received_;

@@ -7,12 +7,15 @@ import os
 import pathlib
 import subprocess
 import sys
+import time
 from collections.abc import Iterable, Iterator
 
 from bench.nftables.testbed import BINARY_DIRECTORY, PATHS, Settings, Testbed, open_testbed
 
 # A load with n threads uses the first n.
 CPUS = sorted(os.sched_getaffinity(0), reverse=True)[:8]
+# For the agent to notice that the VM's interface was replaced, and attach to it.
+ATTACHMENT_SECONDS = 1.5
 
 
 @dataclasses.dataclass
@@ -33,6 +36,10 @@ def read_cpu_seconds(threads: Iterable[pathlib.Path]) -> float:
 
 def find_softirq_thread(cpu: int) -> pathlib.Path:
     return pathlib.Path("/proc", subprocess.check_output(["pgrep", "-x", f"ksoftirqd/{cpu}"], text=True).strip())
+
+
+def list_generator_cpus(testbed: Testbed) -> list[int]:
+    return CPUS[:1] if testbed.paths["hypervisor"][0].is_tap_device else CPUS
 
 
 class Generator:
@@ -64,7 +71,7 @@ class Generator:
         return result
 
     def open_flows(self, **options: float) -> None:
-        result = self.run_load("hypervisor", thread_count=min(4, len(CPUS)), **options)
+        result = self.run_load("hypervisor", thread_count=len(list_generator_cpus(self.testbed)[:4]), **options)
         if result.completed < 0.999 * result.started:
             sys.exit(f"{self.system}: the initial flows could not be opened: {result}")
 
@@ -75,10 +82,11 @@ class Generator:
 @contextlib.contextmanager
 def open_generator(system: str, settings: Settings) -> Iterator[Generator]:
     with open_testbed(system, settings) as testbed:
-        command = [str(BINARY_DIRECTORY / "nat_load"), "--cpus", *map(str, CPUS)]
-        for taps in PATHS.values():
-            for tap in taps:
-                command += ["--tap", testbed.namespace_paths[tap.namespace], tap.device,
-                            str(testbed.get_encapsulation_size(tap))]
+        command = [str(BINARY_DIRECTORY / "nat_load"), "--cpus", *map(str, list_generator_cpus(testbed))]
+        for ends in testbed.paths.values():
+            for end in ends:
+                command += ["--end", testbed.namespace_paths[end.namespace], end.device,
+                            str(testbed.get_encapsulation_size(end)), str(end.is_tap_device)]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
+            time.sleep(ATTACHMENT_SECONDS if settings.has_tap_device else 0)
             yield Generator(testbed, process)

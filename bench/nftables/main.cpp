@@ -183,12 +183,12 @@ LoadOptions parse_load_options(const std::string& line) {
   return options;
 }
 
-void serve_loads(const std::vector<Tap>& taps, const std::vector<unsigned>& cpus) {
+void serve_loads(const std::vector<PathEnd>& ends, const std::vector<unsigned>& cpus) {
   std::deque<ThreadResources> resources;
   for (unsigned index = 0; index < cpus.size(); ++index) {
     resources.push_back({cpus[index], Random(index)});
-    for (const Tap& tap : taps) {
-      resources.back().sockets.emplace_back(tap, index);
+    for (const PathEnd& end : ends) {
+      resources.back().sockets.emplace_back(end, index);
     }
   }
   Recording recording;
@@ -207,21 +207,22 @@ void serve_loads(const std::vector<Tap>& taps, const std::vector<unsigned>& cpus
 }  // namespace blocknat::bench
 
 int main(int argc, char** argv) try {
-  std::vector<std::tuple<std::string, std::string, unsigned>> tap_fields;
+  std::vector<std::tuple<std::string, std::string, unsigned, bool>> end_fields;
   std::vector<unsigned> cpus;
   CLI::App app("Sends checked exchanges through a NAT between network namespaces.");
-  app.add_option("--tap", tap_fields,
-                 "Namespace path, device and encapsulation size, for the client and the server of "
+  app.add_option("--end", end_fields,
+                 "Namespace path, device, encapsulation size and TAP flag, for the client and the "
+                 "server of "
                  "the direct, hypervisor and border paths")
       ->required();
   app.add_option("--cpus", cpus, "One thread runs on each")->required()->expected(1, 64);
   CLI11_PARSE(app, argc, argv);
-  std::vector<blocknat::bench::Tap> taps;
-  taps.reserve(tap_fields.size());
-  for (const auto& [namespace_path, device, encapsulation_size] : tap_fields) {
-    taps.push_back({namespace_path, device, encapsulation_size});
+  std::vector<blocknat::bench::PathEnd> ends;
+  ends.reserve(end_fields.size());
+  for (const auto& [namespace_path, device, encapsulation_size, is_tap_device] : end_fields) {
+    ends.push_back({namespace_path, device, encapsulation_size, is_tap_device});
   }
-  blocknat::bench::serve_loads(taps, cpus);
+  blocknat::bench::serve_loads(ends, cpus);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "error: %s\n", error.what());
   return 1;

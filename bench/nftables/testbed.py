@@ -40,18 +40,23 @@ table ip raw {
 
 
 @dataclasses.dataclass(frozen=True)
-class Tap:
+class PathEnd:
     """A device on which the generator can take packets off the path."""
     namespace: str
     device: str
     is_tunneled: bool = False
+    is_tap_device: bool = False
 
 
-# The client's and the server's tap of each path, in nat_load's order.
+# The client's and the server's end of each path, in nat_load's order.
 PATHS = {
-    "direct": (Tap("vm", "direct"), Tap("router", "direct")),
-    "hypervisor": (Tap("vm", "eth0"), Tap("underlay", "port2", is_tunneled=True)),
-    "border": (Tap("underlay", "port1", is_tunneled=True), Tap("router", "border0")),
+    "direct": (PathEnd("vm", "direct"), PathEnd("router", "direct")),
+    "hypervisor": (PathEnd("vm", "eth0"), PathEnd("underlay", "port2", is_tunneled=True)),
+    "border": (PathEnd("underlay", "port1", is_tunneled=True), PathEnd("router", "border0")),
+}
+TAP_DEVICE_PATHS = PATHS | {
+    "direct": (PathEnd("router", "direct", is_tap_device=True), PATHS["direct"][1]),
+    "hypervisor": (PathEnd("host-0", "vnet0", is_tap_device=True), PATHS["hypervisor"][1]),
 }
 
 
@@ -61,11 +66,14 @@ class Settings:
     flow_capacity: int = 1 << 18
     # YAML fields of blocknat's gateway.
     gateway_fields: str = ""
+    # The VM is behind a TAP device, as under QEMU, instead of a veth pair.
+    has_tap_device: bool = False
 
 
 class Testbed:
     def __init__(self, directory: str, system: str) -> None:
         self.system = system
+        self.paths = PATHS
         self.environment = {**os.environ, "BLOCKNAT_DEV_DIR": directory}
         self.namespace_paths: dict[str, str] = {}
         # The process ID of the daemon on each path.
@@ -87,10 +95,20 @@ class Testbed:
         for namespace in ("vm", "host-0", "underlay", "router"):
             process_id = self.run_shell(namespace, "sleep infinity >/dev/null 2>&1 & echo $!").strip()
             self.namespace_paths[namespace] = f"/proc/{process_id}/ns/net"
-        self.run_shell("vm", f"ip link add direct up type veth peer direct netns {self.namespace_paths['router']}")
-        self.run_shell("router", "ip link set direct up")
-        for client, server in PATHS.values():
-            self.end_path_at(client, address_offset=12)
+        if settings.has_tap_device:
+            self.paths = TAP_DEVICE_PATHS
+            self.run_shell("host-0", "ip link delete vnet0")
+            for namespace, device in (("host-0", "vnet0"), ("router", "direct")):
+                self.run_shell(namespace, f"""
+                    ip tuntap add {device} mode tap
+                    tc qdisc add dev {device} root noqueue
+                    ip link set {device} up""")
+        else:
+            self.run_shell("vm", f"ip link add direct up type veth peer direct netns {self.namespace_paths['router']}")
+            self.run_shell("router", "ip link set direct up")
+        for client, server in self.paths.values():
+            if not client.is_tap_device:
+                self.end_path_at(client, address_offset=12)
             self.end_path_at(server, address_offset=16)
         nodes = {node["name"]: node for node in json.loads(self.run_dev("nodes", "-o", "json"))}
         if self.system.startswith("blocknat"):
@@ -128,15 +146,15 @@ class Testbed:
             ip route add 203.0.113.1 via {host_address}""")
         self.run_shell("router", "ip route add 203.0.113.1 via 192.0.2.2")
 
-    def get_encapsulation_size(self, tap: Tap) -> int:
-        return SYSTEMS[self.system] if tap.is_tunneled else 0
+    def get_encapsulation_size(self, end: PathEnd) -> int:
+        return SYSTEMS[self.system] if end.is_tunneled else 0
 
-    def end_path_at(self, tap: Tap, address_offset: int) -> None:
-        """Drops the generator's packets (198.18.0.0/16) right after its socket on `tap` has seen them."""
-        offset = 8 * (self.get_encapsulation_size(tap) + address_offset)
-        self.run_shell(tap.namespace, f"""nft 'table netdev tap_{tap.device} {{
+    def end_path_at(self, end: PathEnd, address_offset: int) -> None:
+        """Drops the generator's packets (198.18.0.0/16) right after its socket on `end` has seen them."""
+        offset = 8 * (self.get_encapsulation_size(end) + address_offset)
+        self.run_shell(end.namespace, f"""nft 'table netdev end_{end.device} {{
             chain ingress {{
-                type filter hook ingress device {tap.device} priority 0
+                type filter hook ingress device {end.device} priority 0
                 @nh,{offset},16 0xc612 drop
             }}
         }}'""")

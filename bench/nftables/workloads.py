@@ -88,7 +88,7 @@ class Benchmark:
                 system_round.run_slice(**options)
         return rounds
 
-    def time_packets(self, flow_count: int) -> Samples:
+    def time_packets(self, name: str, flow_count: int) -> Samples:
         self.open_flows(flow_count, record=True)
         for _ in range(self.round_count):
             rounds = (self.run_round(path, flow_count=flow_count, seconds=SLICE_SECONDS)
@@ -97,8 +97,8 @@ class Benchmark:
                 costs = {"hypervisor": hypervisor.compute_net_cost(), "border": border.compute_net_cost()}
                 costs |= {"together": sum(costs.values()), "generator": compute_cost(hypervisor.direct_results)}
                 for role, cost in costs.items():
-                    yield f"packet, {flow_count:,} flows: {role} ns", border.generator.system, 1e9 * cost / 2
-                yield f"packet, {flow_count:,} flows: failures", border.generator.system, sum(
+                    yield f"{name}: {role} ns", border.generator.system, 1e9 * cost / 2
+                yield f"{name}: failures", border.generator.system, sum(
                     result.started - result.completed for result in hypervisor.results + border.results)
 
     def time_connections(self, name: str, flows_per_slice: int = CONNECTIONS_PER_SLICE, counts_expiry: bool = True, /,
@@ -119,10 +119,10 @@ class Benchmark:
                 failure_count = flows_per_slice * self.slice_count - entry.count_completed()
                 yield f"{name}: failures", generator.system, failure_count
 
-    def measure_connections(self) -> Samples:
+    def measure_connections(self, suffix: str = "") -> Samples:
         self.open_flows(20_000)
-        yield from self.time_connections("UDP connection")
-        yield from self.time_connections("TCP connection", tcp=True)
+        yield from self.time_connections("UDP connection" + suffix)
+        yield from self.time_connections("TCP connection" + suffix, tcp=True)
 
     def measure_new_destinations(self) -> Samples:
         for name, is_tcp in (("UDP", False), ("TCP", True)):
@@ -131,8 +131,8 @@ class Benchmark:
 
     def measure_connections_at_million(self) -> Samples:
         self.open_flows(1_000_000, tcp=True, stay_open=True)
-        yield from self.time_connections("UDP connection, 1,000,000 flows")
-        yield from self.time_connections("TCP connection, 1,000,000 flows", tcp=True)
+        yield from self.time_connections("UDP connection, 1M flows")
+        yield from self.time_connections("TCP connection, 1M flows", tcp=True)
 
     def measure_full_ports(self) -> Samples:
         """Fills the ports toward each of 8 destinations from 88% to 92%: one alone is over too soon to time."""
@@ -188,13 +188,16 @@ class Benchmark:
 
 
 WORKLOADS: dict[str, tuple[Settings, Callable[[Benchmark], Samples]]] = {
-    "packets": (Settings(), lambda benchmark: benchmark.time_packets(1000)),
-    "packets-1m": (Settings(LARGE_CAPACITY), lambda benchmark: benchmark.time_packets(1_000_000)),
+    "packets": (Settings(), lambda benchmark: benchmark.time_packets("packet, 1,000 flows", 1000)),
+    "packets-1m": (Settings(LARGE_CAPACITY), lambda benchmark: benchmark.time_packets("packet, 1M flows", 1_000_000)),
     "connections": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_connections),
     "connections-1m": (Settings(LARGE_CAPACITY, SHORT_TIMEOUTS), Benchmark.measure_connections_at_million),
     "new-destinations": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_new_destinations),
     # The VM gets the whole address, as the peer's does. By default blocknat keeps a seventh for other VMs.
     "full-ports": (Settings(LARGE_CAPACITY, f"min_ports_per_vm: {PORTS_PER_ADDRESS}"), Benchmark.measure_full_ports),
+    "packets-tap": (Settings(has_tap_device=True), lambda benchmark: benchmark.time_packets("packet, TAP", 1000)),
+    "connections-tap": (Settings(gateway_fields=SHORT_TIMEOUTS, has_tap_device=True),
+                        lambda benchmark: benchmark.measure_connections(", TAP")),
     "latency": (Settings(), Benchmark.measure_latency),
     "stream": (Settings(), Benchmark.measure_stream),
     "scaling": (Settings(), Benchmark.measure_scaling),
