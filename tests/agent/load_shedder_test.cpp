@@ -63,8 +63,7 @@ TEST(OverloadTest, RefusesNewFlowsAndKeepsExistingOnes) {
   harness.commit();
   const auto first_request = harness.send_request(4000);
   LoadShedder& shedder = harness.core->get_load_shedder();
-  shedder.record_backlog(true, harness.current_time);
-  harness.advance_time(LoadShedder::kInitialGracePeriod);
+  shedder.record_backlog(true, harness.current_time - LoadShedder::kInitialGracePeriod);
   shedder.record_backlog(true, harness.current_time);
 
   std::size_t admitted_count = 0;
