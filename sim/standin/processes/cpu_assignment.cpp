@@ -5,6 +5,8 @@
 
 #include <span>
 
+#include "io/child_process.h"
+
 namespace blocknat::sim {
 namespace {
 
@@ -30,6 +32,27 @@ void distribute_processes(std::vector<Process>& processes, Cpus cpus) {
   }
 }
 
+bool is_prefix_permitted(std::vector<std::string> prefix) {
+  prefix.emplace_back("true");
+  auto process = ChildProcess::start({.arguments = prefix, .log_path = "/dev/null"});
+  return process && process->wait_for_exit(10s) == 0;
+}
+
+/// Removes two costs that only hundreds of agents on one CPU have (journal/separate-machines.md).
+/// With randomized addresses they evict each other's branch history, and the fair scheduler makes
+/// one that ran for 5 ms wait until each of the others has had as much.
+void prepare_for_shared_cpus(std::vector<launcher::NodeSpec>& agents) {
+  const std::vector<std::vector<std::string>> prefixes{{"setarch", "--addr-no-randomize"},
+                                                       {"chrt", "--rr", "1"}};
+  for (const auto& prefix : prefixes) {
+    if (is_prefix_permitted(prefix)) {
+      for (launcher::NodeSpec& agent : agents) {
+        agent.command_prefix.insert(agent.command_prefix.end(), prefix.begin(), prefix.end());
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<int> list_allowed_cpus() {
@@ -46,7 +69,10 @@ std::vector<int> list_allowed_cpus() {
 
 Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout) {
   Cpus available = settings.pinned_cpus;
-  const std::size_t control_count = std::max<std::size_t>(1, available.size() / 8);
+  // With hundreds of agent processes, nearly every packet costs a wake-up.
+  const bool has_many_agents = layout.agents.size() > 200;
+  const std::size_t control_count =
+      std::max<std::size_t>(1, available.size() / (has_many_agents ? 16 : 8));
   const std::size_t required_count =
       control_count + layout.vm_workers.size() + layout.internet_workers.size() + 3;
   // Small runs stay unpinned, so that they can share a machine (journal/region-peak.md).
@@ -67,11 +93,12 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
   const std::size_t full_agent_count =
       (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;
   const std::size_t forwarding_count = available.size() - layout.internet_workers.size();
-  // With hundreds of agent processes, nearly every packet costs a wake-up.
-  const std::size_t max_agent_cpu_count =
-      forwarding_count * (layout.agents.size() > 200 ? 7 : 6) / 9;
+  const std::size_t max_agent_cpu_count = forwarding_count * (has_many_agents ? 12 : 10) / 15;
   distribute_processes(layout.agents,
                        take_cpus(available, std::min(full_agent_count, max_agent_cpu_count)));
+  if (has_many_agents) {
+    prepare_for_shared_cpus(layout.agents);
+  }
   distribute_processes(layout.internet_workers,
                        take_cpus(available, layout.internet_workers.size()));
   distribute_processes(layout.borders, available);

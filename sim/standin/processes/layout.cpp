@@ -65,6 +65,8 @@ std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
   constexpr double kDatagramRatePerWorker = 140'000;
   constexpr double kUnbundledDatagramsPerConnection = 6;
   constexpr double kMaxDatagramRatePerPeer = 3'500;
+  // A datagram that wakes an idle CPU costs its sender about 25 us.
+  constexpr double kMaxPeersPerWorker = 1000;
   double rate = 0;
   for (const TrafficClass& traffic_class : plan.scenario.classes) {
     rate += traffic_class.rate;
@@ -72,7 +74,8 @@ std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
   const double datagram_rate = std::min(rate * kUnbundledDatagramsPerConnection,
                                         static_cast<double>(peer_count) * kMaxDatagramRatePerPeer);
   const double count =
-      std::ceil(rate / kConnectionRatePerWorker + datagram_rate / kDatagramRatePerWorker);
+      std::ceil(std::max(rate / kConnectionRatePerWorker + datagram_rate / kDatagramRatePerWorker,
+                         static_cast<double>(peer_count) / kMaxPeersPerWorker));
   return std::max(1.0, std::min<double>(count, std::thread::hardware_concurrency() / 5.0));
 }
 
