@@ -111,8 +111,8 @@ void translate_icmp_error(TranslatorState& state, Packet& packet, const ParsedPa
     const std::uint8_t window_scale = process_handshake_options(state, packet, parsed);
     if (flow.state == FlowState::Opening) {
       start_tcp_handshake(flow, read_tcp_segment(packet, parsed), window_scale);
-      state.record_activity(flow);
     }
+    state.record_activity(flow);
   }
   if (state.offload != nullptr) {
     install_offloaded_flow(state, flow_index);

@@ -181,6 +181,29 @@ TEST_F(TcpTest, UnansweredSynEndsAfterTheTransitoryTimeout) {
   EXPECT_EQ(get_counters().live_flow_count, 0U);
 }
 
+TEST_F(TcpTest, RetransmittedSynRestartsTheTimeoutAfterALostSynAck) {
+  Connection connection{vm};
+  Connection retransmission = connection;
+  ASSERT_TRUE(send_from_client(connection, kTcpSyn));
+  ASSERT_TRUE(send_from_server(connection, kTcpSyn | kTcpAck));
+  advance_time(31s);
+  ASSERT_TRUE(send_from_client(retransmission, kTcpSyn));
+  advance_time(59s);
+  EXPECT_TRUE(sink.deliveries.empty());
+  EXPECT_TRUE(send_from_client(connection, kTcpAck));
+}
+
+TEST_F(TcpTest, SilenceAfterBothFinsResetsAtTheTransitoryTimeout) {
+  Connection connection = open_connection({vm});
+  ASSERT_TRUE(send_from_client(connection, kTcpFin | kTcpAck));
+  ASSERT_TRUE(send_from_server(connection, kTcpFin | kTcpAck));
+  advance_time(60s);
+  EXPECT_TRUE(sink.deliveries.empty());
+  advance_time(1s);
+  ASSERT_FALSE(sink.deliveries.empty());
+  EXPECT_TRUE(get_transport_header<TcpHeader>(sink.deliveries[0].packet).flags & kTcpRst);
+}
+
 TEST_F(TcpTest, ForwardsARetransmittedFinButNoLateDataAfterTheClose) {
   Connection connection = open_connection({vm});
   ASSERT_TRUE(send_from_server(connection, kTcpAck, 100));
