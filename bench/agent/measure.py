@@ -28,6 +28,11 @@ for _ in range({flow_count} // 500):
         client.sendto(b"", ("198.51.100.1", port))
     time.sleep(0.002)
 '"""
+# iperf3 does not repeat its UDP handshake, so the floods of 64-byte datagrams must not start before it.
+DELAY_FLOODS = """nft 'table ip delay {
+    set lengths { typeof udp length; flags timeout; elements = { 72 timeout 1s }; }
+    chain forward { type filter hook forward priority 0; udp length @lengths drop; }
+}'"""
 
 
 class AgentCluster(Testbed):
@@ -134,7 +139,7 @@ def measure_device_path(repeat_count: int) -> None:
     vm_count = 4
     workloads = [("tcp_up_gbit", 1, "", 1e9), ("tcp_down_gbit", 1, "-R", 1e9),
                  ("udp_up_kpps", vm_count, "-u -b0 -l64", 64 * 8e3),
-                 ("udp_down_kpps", vm_count, "-Ru -b0 -l64", 64 * 8e3)]
+                 ("udp_down_kpps", vm_count, "-Ru -b0 -l64 --omit 1", 64 * 8e3)]
     samples: dict[str, list[str]] = {}
     for _, prefix, worker_count in itertools.product(range(repeat_count), ("vnet", "tap:nat"), (0, 4)):
         agent_arguments = ("--fast-path=off", f"--workers={worker_count}")
@@ -142,8 +147,12 @@ def measure_device_path(repeat_count: int) -> None:
                 concurrent.futures.ThreadPoolExecutor(vm_count) as executor:
             cluster.open_flows(vm_count)
             for name, stream_count, options, unit in workloads:
+                if "--omit" in options:
+                    cluster.run_shell("router", DELAY_FLOODS)
+                rates = executor.map(cluster.run_iperf, range(stream_count), itertools.repeat(options))
+                time.sleep(1 if "--omit" in options else 0)
                 start_seconds, start_time = cluster.read_cpu_seconds(), time.monotonic()
-                rate = sum(executor.map(cluster.run_iperf, range(stream_count), itertools.repeat(options))) / unit
+                rate = sum(rates) / unit
                 core_count = (cluster.read_cpu_seconds() - start_seconds) / (time.monotonic() - start_time)
                 samples.setdefault(f"{prefix} workers={worker_count} {name}", []).append(f"{rate:.1f}/{core_count:.1f}")
     for label, values in samples.items():
