@@ -50,8 +50,45 @@ Three later changes were measured only on that loaded machine:
 | The CLI checks a backup's checksum and leaves decoding to the controller: `backup restore` | 1.2 s | 0.51-0.89 s |
 | Pages are parsed into an arena and formatted while the next is fetched: `get leases` | 1.4-1.7 s (idle) | 1.1-1.5 s |
 
-Listing every lease still misses the one-second target. A page's token is in its body, so the 49 pages are
-encoded, sent and parsed in turn.
+Listing every lease then still missed the one-second target. A page's token was in its body, so the 49 pages
+were encoded, sent and parsed in turn.
+
+### Second round
+
+- The token is also a header. The CLI fetches the next page at once, and up to four threads parse and format.
+  Strings that need no escape bypass Boost.JSON's serializer. VM pages shrank from 10,000 to 2,000 items,
+  because each one blocks the controller's loop.
+- The planner spent a quarter of its time in `memcmp`, below `std::map` lookups by name. The tables got a hash
+  index. The longest `plan_apply` on the leader fell from 274-391 ms to 127-177 ms (profiles of a loaded machine).
+- A request that only creates resources skips the preview, which had planned it twice. The leader still compares
+  the digest of the cuts, so a lagging follower's wrong guess costs one retry.
+
+Commits 21c4869 (the earlier idle figures) and 1072621 ran alternately, three times each, on an idle machine.
+Other controller changes lie between them, so the gains are not those of single changes.
+
+| | 21c4869 | 1072621 |
+| --- | --- | --- |
+| `get leases` | 1.57-1.88 s | 0.54-0.60 s |
+| `get leases -o json` | 2.07-2.59 s | 0.67-0.71 s |
+| `get vms -o json` | 0.86-1.03 s | 0.32-0.44 s |
+| `apply --wait`, 60,192 new VMs | 4.17, 3.07, 2.89 s | 2.72, 2.85, 2.94 s |
+| VM creation p99 | 83, 43, 34 ms | 43, 39, 46 ms |
+| VM creation p50 | 21, 17, 13 ms | 22, 22, 22 ms |
+
+The first run of 21c4869 waited 47 s for its host's CPUs, and the others under 3 s. That run alone reproduces the
+"regression" of 4.2 s and 85 ms, on the old commit: it was CPU queueing. The apply gained less than its profile
+suggested; most of it is each controller applying the entry to its head state and then to its revealed state. The
+median of a creation did rise. The suspect is the 8 to 10 ms for which controllers now batch agents' reports.
+
+## Two late diagnoses
+
+- **An `apply` took 10 s.** The CLI's first controller was cut off from the others, and held the command for its
+  whole timeout in the hope of a leader. An isolated controller now answers 503 after the 0.7 s that it needs to
+  notice, and the CLI tries the next.
+- **`test_doctor_names_what_is_wrong` failed once under load.** Its output was not kept. `doctor` required every
+  host's lease digest to be current at one instant, and the test's first call can race with the grant of a floor.
+  A new test that changes floors meanwhile failed in 2 s in that way. In a busy region `doctor` would nearly always
+  have failed. It now reports only hosts that make no progress.
 
 ## The dashboard's blind spot
 

@@ -51,8 +51,8 @@ On a shared machine, the 8 fixed runs passed with 117,000 flows. Random seeds 1 
 rounds on both packet paths, at different stages of the changes above and before the last. In the
 runs without a stall, the longest loss outside the false alarms was 1.4 s.
 
-Not explained: an address swap took 10 s to commit while the first controller in the CLI's context was
-cut off from the other nodes.
+An address swap took 10 s to commit while the first controller in the CLI's context was
+cut off from the other nodes. The cause is in [api-and-manifests.md](api-and-manifests.md#two-late-diagnoses).
 
 ## Review of the checker
 

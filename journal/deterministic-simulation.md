@@ -66,7 +66,35 @@ followed used the credit up. Holds ended about a second early after such an outa
 With those fixes, 5 of seeds 1 to 300,000 failed, all above 100,000:
 
 - **216919, fixed.** The simulated host reported the end of one session after it had opened the next.
-- **115138 and 257787, open in the checker.** The host was cut off for longer than `host_timeout` and
-  was rightly revoked, but a second partition delayed the fence beyond the checker's fixed allowance.
-- **116916 and 149759, open in the checker.** A border is ahead of every surviving log, so S3 waits.
-  The simulation does not force a cold start in that state.
+- **115138 and 257787, a fault of the checker.** The host was cut off for longer than `host_timeout` and
+  was rightly revoked, but a second partition delayed the fence beyond the checker's fixed allowance. The
+  checker now judges a revocation when the leader proposes it, and exempts only the flows on those leases.
+  That is stricter: before, any pause or partition of a host exempted all of its earlier flows.
+- **116916 and 149759, a fault of the product.** We first blamed the checker for not forcing a cold start
+  when a border is ahead of every surviving log. But how did it get ahead? A seed commits the uncommitted end
+  of its log as a cluster of one, and its controller published that entry before anyone had joined. One
+  empty disk then blocked every cold start. Borders now get nothing until the epoch has appended an entry.
+
+## Stricter checks, and 438,000 more seeds
+
+The simulation now derives each border's "unconfirmed" state from the faults and messages, and requires the
+border's reports to agree. A quarter of the seeds end with several old disks at once: all borders and a
+minority of the controllers beside a running quorum, or all controllers but one in a cold start.
+[store-recovery.md](store-recovery.md#empty-border-disks) has the rules that changed meanwhile. Ten seeds failed:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 1 | A relayed heartbeat was lost but the host's request arrived. The leader granted 45 blocks and revoked them in the next entry. | A forwarded request counts as hearing the host. |
+| 1 | The only border that a host knew was removed and paused, and its controller was cut off. The agent needs 3 s to notice, and `host_timeout` was 2 s. | No revocation for 6 s after a membership change. |
+| 5 | New: a stale leader whose own member was seeding sent its fence token instead of the cold start's. | The cold start's token wins, and its answers are remembered. |
+| 3 | New: borders waited for a head that a controller announced but, after the fix for 116916, would not send. | Such a controller announces no head. |
+
+Eight of the ten came from that hour's own fixes, and 3,000 local seeds had passed. Changes to these rules
+need the large run.
+
+The old-disk phase did not find one fault that reading did: old border disks formed a quorum after 300 ms even
+while a controller announced a newer head. Simulated catch-up is faster than that; a region's snapshot is not.
+
+One old disk may now coincide with empty ones. In about 0.2% of the seeds, that erases a revealed commit from
+every controller. The cold start then waits, the simulation forces it, and all packet invariants must still hold.
+Recovering such an entry from a border was not built: a border keeps no VMs in its snapshot.

@@ -28,6 +28,28 @@ the last second, and stops when a reachable border shows a later promise.
 | One cold start, 4 borders | not finished in 150 s | |
 | Progress, two cold starts, 1 border | 2.5 million | 6 s |
 
+## Empty border disks
+
+The model got borders that lose their disks, and one old controller disk together with empty ones. It showed
+two ways in which the code could lose a revealed commit:
+
+| Counterexample | Correction | Macro |
+| --- | --- | --- |
+| A border promises, loses its disk, and helps the old epoch to reveal an entry. The seed then counts the delayed report of that promise. | Two rounds from the same boots, as in S7. They cost one round trip and one 10 ms poll. | `WEAK_ONE_ROUND` |
+| After the cold start, a border loses its promise with its disk and completes a paused leader's watermark. | An unconfirmed border does not count in S2. | `WEAK_UNCONFIRMED_REPORT` |
+
+The counterexample behind "one old disk, or any number of empty ones" was also a stale promise. With two
+rounds the model holds for both at once, so that restriction is gone. One old controller disk together with
+one old border disk is still two old disks: the S2 and S3 quorums of borders share only one node.
+
+A cold start also ignored agents, although they may be the only nodes that show a newer revision. Borders now
+report the newest revision in any probe.
+
+| Spin configuration, every border may lose its disk (run once; the tests use fewer) | States |
+| --- | --- |
+| Two cold starts, 1 border | 21.1 million |
+| One cold start, 2 borders | 10.2 million |
+
 ## How to continue from the freshest log
 
 - `--force-new-cluster` drops entries past the saved commit index. Its source also shows that it keeps

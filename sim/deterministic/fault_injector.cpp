@@ -198,8 +198,8 @@ void FaultInjector::crash(Node& node, Duration duration, DiskState disk_state) {
   });
 }
 
-/// Any tier may have to start cold, which tolerates one old disk or several empty ones. A majority
-/// of the controllers keep a log, since a commit may be on no other disk.
+/// Any tier may have to start cold, which tolerates one old disk and several empty ones. A majority
+/// of the controllers keep a log.
 bool FaultInjector::may_replace_disk(const Node& node, DiskState disk_state) const {
   const Nodes& tier = get_tier(node);
   const auto count_peers = [&](DiskState state) -> std::size_t {
@@ -207,8 +207,8 @@ bool FaultInjector::may_replace_disk(const Node& node, DiskState disk_state) con
         tier, [&](const Node* peer) { return peer != &node && peer->get_disk_state() == state; });
   };
   const std::size_t empty_count = count_peers(DiskState::Empty);
-  if (count_peers(DiskState::Old) > 0 || (disk_state == DiskState::Old && empty_count > 0)) {
-    return false;
+  if (disk_state == DiskState::Old) {
+    return count_peers(DiskState::Old) == 0;
   }
   return &tier != &get_tier(world_.controllers.front()) || empty_count < tier.size() / 2;
 }

@@ -68,6 +68,12 @@ void LeaseChecker::check_outbound_packet(std::span<const std::uint8_t> bytes) {
   }
 }
 
+void LeaseChecker::accept_loss_after(std::uint64_t sequence) {
+  if (std::erase_if(revealed_revisions_, [&](const auto& entry) { return entry.first > sequence; }) > 0) {
+    world_.count_event("forced cold starts that lost a revealed commit");
+  }
+}
+
 void LeaseChecker::record_proposal(std::string_view encoded_entry) {
   const DecodedEntry decoded = decode_entry(encoded_entry).value();
   for (const proto::LogRecord& record : decoded.entry.records()) {

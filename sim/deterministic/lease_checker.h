@@ -19,6 +19,8 @@ class LeaseChecker final : public controller::StateObserver {
   void check_holders();
   /// No packet leaves a border under a lease whose fence has passed the two rounds (S5).
   void check_outbound_packet(std::span<const std::uint8_t> bytes);
+  /// An operator's override may lose the commits after `sequence`. It revokes every block (S4).
+  void accept_loss_after(std::uint64_t sequence);
   /// Records the fences in an entry that a leader has just decided to append.
   void record_proposal(std::string_view encoded_entry);
   /// Returns whether a fault of its holder explains the fence of `lease_id`. Any time may pass

@@ -122,6 +122,7 @@ bool needs_override(World& world) {
 /// Does what `blocknat controller force-cold-start` does, which revokes every block.
 void force_cold_start(World& world) {
   world.count_event("forced cold starts");
+  world.lease_checker.accept_loss_after(find_freshest_log(world).get_head().sequence);
   for (const Node& host : world.hosts) {
     world.workload.exempt_host(host, Duration::max());
   }
