@@ -69,7 +69,8 @@ void LeaseChecker::check_outbound_packet(std::span<const std::uint8_t> bytes) {
 }
 
 void LeaseChecker::accept_loss_after(std::uint64_t sequence) {
-  if (std::erase_if(revealed_revisions_, [&](const auto& entry) { return entry.first > sequence; }) > 0) {
+  if (std::erase_if(revealed_revisions_,
+                    [&](const auto& entry) { return entry.first > sequence; }) > 0) {
     world_.count_event("forced cold starts that lost a revealed commit");
   }
 }
