@@ -36,63 +36,53 @@ template <Direction PacketDirection>
              : FlowKey{};
 }
 
-/// Prefetches the packets' headers and their translators' per-packet state.
-inline void prefetch_translators(std::span<PacketContext> contexts, Packet* packet) {
+/// Also prefetches the packets' headers and their translators' per-packet state.
+inline void initialize_contexts(std::span<Packet> packets, PacketContext* context) {
   const TranslatorState* previous_state = nullptr;
-  for (PacketContext& context : contexts) {
-    context.packet = packet;
-    context.state = &packet->translator->get_state();
-    __builtin_prefetch(packet->data);
-    if (std::exchange(previous_state, context.state) != context.state) {
-      context.state->prefetch_packet_fields();
+  for (Packet& packet : packets) {
+    context->packet = &packet;
+    context->state = &packet.translator->get_state();
+    __builtin_prefetch(packet.data);
+    if (std::exchange(previous_state, context->state) != context->state) {
+      context->state->prefetch_packet_fields();
     }
-    ++packet;
+    ++context;
   }
 }
 
+/// The steps of finding a packet's flow. Each reads what the previous one has prefetched.
 template <Direction PacketDirection>
-void hash_packets(std::span<PacketContext> contexts, MonotonicTime current_time) {
-  const TranslatorState* previous_state = nullptr;
-  for (PacketContext& context : contexts) {
-    TranslatorState& state = *context.state;
-    if (std::exchange(previous_state, &state) != &state) {
-      advance_time(state, current_time);
-    }
-    context.hash = state.flows.hash_key(peek_packet_key<PacketDirection>(*context.packet));
-    state.flows.get_index(PacketDirection).prefetch_address(context.hash);
+struct FlowLookup {
+  static const HashIndex& get_index(const PacketContext& context) {
+    return context.state->flows.get_index(PacketDirection);
   }
-}
 
-template <Direction PacketDirection>
-void prefetch_buckets(std::span<PacketContext> contexts) {
-  for (const PacketContext& context : contexts) {
-    __builtin_prefetch(context.state->flows.get_index(PacketDirection).locate_bucket(context.hash));
+  [[gnu::always_inline]] static void hash_packet(PacketContext& context) {
+    context.hash = context.state->flows.hash_key(peek_packet_key<PacketDirection>(*context.packet));
   }
-}
 
-template <Direction PacketDirection>
-void find_candidates(std::span<PacketContext> contexts) {
-  for (PacketContext& context : contexts) {
-    const FlowTable& flows = context.state->flows;
-    context.flow_index = flows.get_index(PacketDirection).find_candidate(context.hash);
+  static void prefetch_bucket(const PacketContext& context) {
+    __builtin_prefetch(get_index(context).locate_bucket(context.hash));
+  }
+
+  [[gnu::always_inline]] static void prefetch_flow_address(PacketContext& context) {
+    context.flow_index = get_index(context).guess_index(context.hash);
+    context.state->flows.prefetch_address(context.flow_index == kNoIndex ? 0 : context.flow_index);
+  }
+
+  /// `guessed_index` may be kNoIndex.
+  [[gnu::always_inline]] static void prefetch_flow(PacketContext& context,
+                                                   std::uint32_t guessed_index) {
+    context.flow_index =
+        guessed_index != kNoIndex ? guessed_index : get_index(context).find_candidate(context.hash);
+    context.flow = nullptr;
     if (context.flow_index != kNoIndex) {
-      flows.prefetch_address(context.flow_index);
-    }
-  }
-}
-
-inline void prefetch_flows(std::span<PacketContext> contexts) {
-  for (PacketContext& context : contexts) {
-    context.flow =
-        context.flow_index == kNoIndex ? nullptr : &context.state->flows[context.flow_index];
-    if (context.flow != nullptr) {
+      context.flow = &context.state->flows[context.flow_index];
       __builtin_prefetch(context.flow);
     }
   }
-}
 
-inline void prefetch_vms(std::span<PacketContext> contexts) {
-  for (const PacketContext& context : contexts) {
+  static void prefetch_vm(const PacketContext& context) {
     if (context.flow != nullptr) {
       __builtin_prefetch(&context.state->vms[context.flow->vm_index]);
       if (context.flow->state == FlowState::Closing) {
@@ -100,7 +90,7 @@ inline void prefetch_vms(std::span<PacketContext> contexts) {
       }
     }
   }
-}
+};
 
 /// Returns true if the packet involves no TTL expiry, fragmentation, new connection or offload.
 template <Direction PacketDirection>
@@ -147,18 +137,14 @@ template <Direction PacketDirection, IpProtocol Protocol>
   return true;
 }
 
-template <Direction PacketDirection, typename Handler>
-void translate_packets(std::span<PacketContext> contexts, Handler& handle_packet) {
-  for (const PacketContext& context : contexts) {
-    context.packet->should_forward = false;
-    const IpProtocol protocol = context.flow == nullptr ? IpProtocol{} : context.flow->protocol;
-    if (protocol == IpProtocol::Tcp
-            ? !try_translate_ordinary<PacketDirection, IpProtocol::Tcp>(context)
-            : protocol != IpProtocol::Udp ||
-                  !try_translate_ordinary<PacketDirection, IpProtocol::Udp>(context)) {
-      handle_packet(context);
-    }
-  }
+template <Direction PacketDirection>
+[[gnu::always_inline]] inline bool try_translate_packet(const PacketContext& context) {
+  context.packet->should_forward = false;
+  const IpProtocol protocol = context.flow == nullptr ? IpProtocol{} : context.flow->protocol;
+  return protocol == IpProtocol::Tcp
+             ? try_translate_ordinary<PacketDirection, IpProtocol::Tcp>(context)
+             : protocol == IpProtocol::Udp &&
+                   try_translate_ordinary<PacketDirection, IpProtocol::Udp>(context);
 }
 
 /// Translates at most kStageWidth packets. `handle_packet` receives, in order, the context of each
@@ -166,16 +152,43 @@ void translate_packets(std::span<PacketContext> contexts, Handler& handle_packet
 template <Direction PacketDirection, typename Handler>
 void run_batch_pipeline(std::span<Packet> packets, MonotonicTime current_time,
                         Handler handle_packet) {
-  using Chunk = std::span<PacketContext>;
-  std::array<PacketContext, kStageWidth> contexts;
+  using Lookup = FlowLookup<PacketDirection>;
+  std::array<PacketContext, kStageWidth> storage;
+  initialize_contexts(packets, storage.data());
+  const std::span contexts(storage.data(), packets.size());
+  const TranslatorState* previous_state = nullptr;
+  const auto start_packet = [&](PacketContext& context) __attribute__((always_inline)) {
+    if (std::exchange(previous_state, context.state) != context.state) {
+      advance_time(*context.state, current_time);
+    }
+    Lookup::hash_packet(context);
+  };
+  const auto finish_packet = [&](PacketContext& context) __attribute__((always_inline)) {
+    if (!try_translate_packet<PacketDirection>(context)) {
+      handle_packet(context);
+    }
+  };
+  // Both sequences have the same result. With one host, page addresses and VMs stay in the cache.
+  if (packets.front().translator == packets.back().translator) {
+    run_overlapped_stages(
+        contexts,
+        [&](PacketContext& context) {
+          start_packet(context);
+          Lookup::prefetch_bucket(context);
+        },
+        [](PacketContext& context) { Lookup::prefetch_flow(context, kNoIndex); }, finish_packet);
+    return;
+  }
   run_overlapped_stages(
-      Chunk(contexts.data(), packets.size()),
-      [&](Chunk chunk) { prefetch_translators(chunk, &packets[chunk.data() - contexts.data()]); },
-      [&](Chunk chunk) { hash_packets<PacketDirection>(chunk, current_time); },
-      [](Chunk chunk) { prefetch_buckets<PacketDirection>(chunk); },
-      [](Chunk chunk) { find_candidates<PacketDirection>(chunk); },
-      [](Chunk chunk) { prefetch_flows(chunk); }, [](Chunk chunk) { prefetch_vms(chunk); },
-      [&](Chunk chunk) { translate_packets<PacketDirection>(chunk, handle_packet); });
+      contexts,
+      [&](PacketContext& context) {
+        start_packet(context);
+        Lookup::get_index(context).prefetch_address(context.hash);
+      },
+      [](PacketContext& context) { Lookup::prefetch_bucket(context); },
+      [](PacketContext& context) { Lookup::prefetch_flow_address(context); },
+      [](PacketContext& context) { Lookup::prefetch_flow(context, context.flow_index); },
+      [](PacketContext& context) { Lookup::prefetch_vm(context); }, finish_packet);
 }
 
 }  // namespace blocknat::nat

@@ -227,7 +227,10 @@ class GeneralPath {
   [[gnu::noinline]] void add_packet(const PacketContext& context) {
     FirstPacket& entry = first_packets_.emplace_back(*context.state, *context.packet);
     if (parse_or_drop_packet(*entry.state, Direction::Outbound, *entry.packet, entry.parsed)) {
-      if (context.flow == nullptr && entry.packet->vm_index < entry.state->vms.size()) {
+      const bool has_flow = context.flow != nullptr &&
+                            context.flow->get_key(Direction::Outbound) ==
+                                make_packet_key<Direction::Outbound>(*entry.packet, entry.parsed);
+      if (!has_flow && entry.packet->vm_index < entry.state->vms.size()) {
         prefetch_sender(entry);
         return;
       }

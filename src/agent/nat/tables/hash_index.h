@@ -41,12 +41,15 @@ class HashIndex {
     return find_index(hash, [](std::uint32_t) { return true; });
   }
 
-  /// Like find_candidate without a branch. It misses the few entries outside their first bucket.
+  /// Like find_candidate without a branch. It misses the few entries outside their first bucket,
+  /// and then prefetches the second one.
   std::uint32_t guess_index(std::uint64_t hash) const {
     const Bucket& bucket = pages_.find_page(hash)[get_home_position(hash)];
     const std::uint32_t slots = bucket.match_tag(get_tag(hash));
-    return bucket.indexes[std::countr_zero(slots | 1U << (kSlotCount - 1))] |
-           kNoIndex * (slots == 0);
+    const std::uint32_t miss_mask = kNoIndex * (slots == 0);
+    __builtin_prefetch(&bucket +
+                       ((bucket.overflow_counts[get_overflow_class(hash)] & miss_mask) != 0));
+    return bucket.indexes[std::countr_zero(slots | 1U << (kSlotCount - 1))] | miss_mask;
   }
 
   /// Returns an index that was inserted with `hash` and satisfies `is_match`, or kNoIndex.

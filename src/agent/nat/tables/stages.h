@@ -56,19 +56,21 @@ void run_stages(std::span<Item> items, Stages... stages) {
                  [&](std::span<Item> group) { (std::ranges::for_each(group, stages), ...); });
 }
 
-/// Like run_stages for one group, but each stage takes a chunk of items and runs one chunk behind
+/// Like run_stages for one group, but each stage runs one chunk of items behind
 /// the previous stage. The prefetches of a chunk then complete during the work on other chunks.
 template <typename Item, typename... Stages>
-void run_overlapped_stages(std::span<Item> items, Stages... stages) {
-  constexpr std::size_t kChunkSize = 16;
+[[gnu::always_inline]] inline void run_overlapped_stages(std::span<Item> items, Stages... stages) {
+  constexpr std::size_t kChunkSize = 32;
   for (std::size_t front = 0; front < items.size() + (sizeof...(stages) - 1) * kChunkSize;
        front += kChunkSize) {
     // Wraps around for the stages that have not started yet.
     std::size_t offset = front + kChunkSize;
-    const auto run_next_stage = [&](auto& stage) {
+    const auto run_next_stage = [&](auto& stage) __attribute__((always_inline)) {
       offset -= kChunkSize;
       if (offset < items.size()) {
-        stage(items.subspan(offset, std::min(kChunkSize, items.size() - offset)));
+        for (Item& item : items.subspan(offset, std::min(kChunkSize, items.size() - offset))) {
+          stage(item);
+        }
       }
     };
     (run_next_stage(stages), ...);
