@@ -196,6 +196,10 @@ bool HostAgent::conflicts_with_view(const proto::AgentUpdate& update) const {
 }
 
 void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime current_time) {
+  // Restarted controllers would otherwise list this host as out of sync until its next heartbeat.
+  if (probe_.revision.epoch != view_.get_revision().epoch) {
+    report_interval_ = 0s;
+  }
   probe_.revision = {view_.get_revision().epoch, view_.get_revision().sequence};
   const auto previous_expectation = registration_.get_expected_incarnation();
   const Registration::Change change = registration_.observe_view(view_, current_time);

@@ -21,6 +21,7 @@ SessionMonitor::SessionMonitor(std::uint64_t seed)
 
 void SessionMonitor::handle_open() {
   is_open_ = true;
+  is_reachable_on_open_ = is_reachable_;
 }
 
 void SessionMonitor::handle_close(MonotonicTime current_time) {
@@ -38,6 +39,7 @@ void SessionMonitor::record_report(bool has_request, MonotonicTime current_time)
 void SessionMonitor::record_update(const proto::AgentUpdate& update, MonotonicTime current_time) {
   unanswered_since_.reset();
   if (update.leader_unreachable() || update.status() == proto::AgentUpdate::NOT_READY) {
+    is_region_starting_ = !is_reachable_on_open_ && !update.leader_unreachable();
     unavailable_since_ = unavailable_since_.value_or(current_time);
     failing_since_ = failing_since_.value_or(current_time);
     return;
@@ -82,7 +84,8 @@ MonotonicTime SessionMonitor::get_answer_deadline() const {
 }
 
 MonotonicTime SessionMonitor::get_availability_deadline() const {
-  return compute_deadline(unavailable_since_, backoff_factor_ * unavailable_timeout_);
+  const int factor = is_region_starting_ ? kMaxBackoffFactor : backoff_factor_;
+  return compute_deadline(unavailable_since_, factor * unavailable_timeout_);
 }
 
 MonotonicTime SessionMonitor::get_reachability_deadline() const {

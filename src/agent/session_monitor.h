@@ -48,6 +48,9 @@ class SessionMonitor {
   Duration unavailable_timeout_;
   bool is_open_ = false;
   bool is_reachable_ = true;
+  bool is_reachable_on_open_ = true;
+  /// The controller is loading after an outage of all of them, so another one would be no faster.
+  bool is_region_starting_ = false;
   bool has_request_ = false;
   int backoff_factor_ = 1;
   /// The oldest unanswered report of this session.

@@ -166,6 +166,20 @@ TEST_F(ReconciliationTest, ControllerWithoutLeaderIsReplaced) {
   EXPECT_TRUE(send_request(4000));
 }
 
+TEST_F(ReconciliationTest, WaitsLongerForLoadingControllerAfterOutage) {
+  start_with_lease();
+  core->handle_session_close(0, current_time);
+  advance_time(2 * SessionMonitor::kReachabilityTimeout);
+  committed.set_status(proto::AgentUpdate::NOT_READY);
+  core->handle_session_open(0, current_time);
+  commit();
+
+  advance_time(2 * SessionMonitor::kUnavailableTimeout);
+  EXPECT_EQ(controller_switch_count, 0);
+  advance_time(2 * SessionMonitor::kUnavailableTimeout);
+  EXPECT_EQ(controller_switch_count, 1);
+}
+
 TEST_F(ReconciliationTest, AnswersQueryWithinItsLimits) {
   start_with_lease();
   for (std::uint16_t port = 4000; port < 4005; ++port) {

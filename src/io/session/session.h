@@ -62,8 +62,8 @@ class SessionListener {
     Endpoint endpoint;
     SessionLimits limits;
     std::size_t max_session_count = 32768;
-    /// Runs TLS handshakes on two extra threads, so that a reconnect storm does not delay the
-    /// loop.
+    /// Runs TLS handshakes on two low-priority threads, so that a reconnect storm does not delay
+    /// the loop.
     bool offload_handshakes = false;
     /// Lets listeners on several loops share `endpoint`. The kernel spreads the connections.
     bool reuse_port = false;

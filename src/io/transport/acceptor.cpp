@@ -1,6 +1,7 @@
 #include "io/transport/acceptor.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
@@ -19,6 +20,13 @@ using boost::system::error_code;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr std::size_t kMaxHandshakeCount = 256;
 constexpr std::size_t kHandshakeThreadCount = 2;
+constexpr int kHandshakeNiceIncrement = 10;
+
+/// Lets the process's other threads, and its store member, run first during a reconnect storm.
+void lower_thread_priority_once() {
+  // On Linux, the nice value belongs to the thread.
+  [[maybe_unused]] thread_local const int nice_value = ::nice(kHandshakeNiceIncrement);
+}
 
 /// Threads for handshakes. As a service of the event loop, the pool is joined before the loop
 /// discards its pending operations, and destroyed after them.
@@ -111,7 +119,11 @@ void Acceptor::start_handshake(Transport::Socket socket) {
   };
   const asio::any_io_executor executor =
       pool_executor_ ? asio::make_strand(*pool_executor_) : acceptor_.get_executor();
-  asio::post(executor, [executor, transport, finish_handshake] {
+  asio::post(executor, [executor, transport, finish_handshake,
+                        is_offloaded = options_.offload_handshakes] {
+    if (is_offloaded) {
+      lower_thread_priority_once();
+    }
     // Only the completion handler owns the timer, so the timeout cannot follow the completion.
     const auto timer = std::make_shared<asio::steady_timer>(executor, kHandshakeTimeout);
     timer->async_wait([pending = std::weak_ptr(timer), transport](error_code) {
