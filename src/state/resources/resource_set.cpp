@@ -7,8 +7,8 @@
 namespace blocknat {
 namespace {
 
-const std::set<std::uint64_t>& find_vm_uids(const auto& index, std::uint32_t owner_uid) {
-  static const std::set<std::uint64_t> empty_set;
+const VmUidSet& find_vm_uids(const auto& index, std::uint32_t owner_uid) {
+  static const VmUidSet empty_set;
   const auto entry = index.find(owner_uid);
   return entry == index.end() ? empty_set : entry->second;
 }
@@ -41,15 +41,26 @@ ResourceSet::ResourceSet(const proto::ResourceSnapshot& snapshot)
     put_gateway(gateway);
   }
   for (const auto& vm : snapshot.vms()) {
-    put_vm(vm);
+    vms_.put(vm);
+  }
+  // In UID order, every insertion into an index is an append.
+  std::vector<std::tuple<std::uint64_t, std::uint32_t, std::uint32_t>> rows;
+  rows.reserve(vms_.size());
+  for (const proto::Vm& vm : vms_) {
+    rows.emplace_back(vm.uid(), vm.host_uid(), vm.gateway_uid());
+  }
+  std::ranges::sort(rows);
+  for (const auto& [vm_uid, host_uid, gateway_uid] : rows) {
+    vm_uids_by_host_[host_uid].insert(vm_uid);
+    vm_uids_by_gateway_[gateway_uid].insert(vm_uid);
   }
 }
 
-const std::set<std::uint64_t>& ResourceSet::get_host_vm_uids(std::uint32_t host_uid) const {
+const VmUidSet& ResourceSet::get_host_vm_uids(std::uint32_t host_uid) const {
   return find_vm_uids(vm_uids_by_host_, host_uid);
 }
 
-const std::set<std::uint64_t>& ResourceSet::get_gateway_vm_uids(std::uint32_t gateway_uid) const {
+const VmUidSet& ResourceSet::get_gateway_vm_uids(std::uint32_t gateway_uid) const {
   return find_vm_uids(vm_uids_by_gateway_, gateway_uid);
 }
 

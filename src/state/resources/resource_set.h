@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <cstdint>
-#include <set>
 #include <unordered_map>
 
 #include "protocol/resources.pb.h"
@@ -17,6 +17,8 @@ struct UidCounters {
   std::uint64_t vm = 0;  ///< Shared by VM UIDs and attachment IDs.
 };
 
+using VmUidSet = boost::container::flat_set<std::uint64_t>;
+
 /// All declared resources at one revision, with secondary indexes.
 class ResourceSet {
  public:
@@ -30,8 +32,8 @@ class ResourceSet {
   const ResourceTable<proto::Vm>& get_vms() const { return vms_; }
   const UidCounters& get_last_uids() const { return last_uids_; }
 
-  const std::set<std::uint64_t>& get_host_vm_uids(std::uint32_t host_uid) const;
-  const std::set<std::uint64_t>& get_gateway_vm_uids(std::uint32_t gateway_uid) const;
+  const VmUidSet& get_host_vm_uids(std::uint32_t host_uid) const;
+  const VmUidSet& get_gateway_vm_uids(std::uint32_t gateway_uid) const;
   /// Returns the gateway that declares the public `address`, or nullptr.
   const proto::Gateway* find_address_gateway(std::uint32_t address) const;
 
@@ -50,7 +52,7 @@ class ResourceSet {
   proto::ResourceSnapshot export_snapshot_without_vms() const;
 
  private:
-  using VmIndex = boost::unordered_flat_map<std::uint32_t, std::set<std::uint64_t>>;
+  using VmIndex = boost::unordered_flat_map<std::uint32_t, VmUidSet>;
 
   void put_gateway(const proto::Gateway& gateway);
   void put_vm(const proto::Vm& vm);
