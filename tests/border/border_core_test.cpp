@@ -13,6 +13,22 @@ void probe_with_head(BorderTier& tier, std::size_t index) {
       {.host_id = HostId(1), .revision = {head.epoch, head.sequence}});
 }
 
+TEST(BorderReportTest, ReportsFsyncAtOnceOnlyIfAwaited) {
+  for (const bool is_awaited : {false, true}) {
+    BorderTier tier(1);
+    const std::uint64_t sequence = tier.log.get_state().get_revision().sequence;
+    tier.log.grant_blocks(HostId(1), {{kBlock.address, 4096}});
+    proto::BorderUpdate update = tier.log.make_update(sequence);
+    update.set_awaits_durability(is_awaited);
+
+    ASSERT_TRUE(tier.get_core(0).handle_update(update, tier.time));
+    tier.get_core(0).handle_write_completion(/*succeeded=*/true, tier.time);
+
+    EXPECT_EQ(tier.borders[0].last_report.durable_revision().sequence(),
+              is_awaited ? sequence + 1 : sequence);
+  }
+}
+
 TEST(BorderStartTest, OwnDiskAloneIsNeverEnough) {
   BorderTier tier(1);
   ASSERT_EQ(tier.get_core(0).get_catch_up_source(), CatchUpSource::Controller);

@@ -39,6 +39,15 @@ TEST_F(FailoverTest, UnknownAppendOutcomeGrantsOnce) {
   EXPECT_EQ(get_leader().get_statistics().takeover_count, 1);
 }
 
+TEST_F(FailoverTest, AwaitsBorderDurabilityOnlyWhileAControllerIsDown) {
+  borders[0].was_asked_for_durability = false;
+  ASSERT_TRUE(lease_blocks(0, 1));
+  EXPECT_FALSE(borders[0].was_asked_for_durability);
+  kill_controller(2);
+  ASSERT_TRUE(lease_blocks(0, 2));
+  EXPECT_TRUE(borders[0].was_asked_for_durability);
+}
+
 TEST_F(FailoverTest, BareMajorityRevealsOnlyWithAThirdOfTheBorders) {
   kill_controller(2);
   for (TestBorder& border : borders) {
