@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <condition_variable>
 #include <thread>
 
 #include "controller/leader/host_requests.h"
@@ -15,7 +16,7 @@ constexpr int kShardIndexShift = 56;
 /// A peer or border session moves one TLS record per iteration, so iterations must be short.
 constexpr std::size_t kMaxEventsPerIteration = 24;
 /// Reports that nobody waits for wake the controller's loop at most this often.
-constexpr Duration kDeliveryInterval = 10ms;
+constexpr Duration kDeliveryInterval = 8ms;
 constexpr std::int64_t kSessionsPerPauseMillisecond = 50;
 constexpr Duration kMaxPause = 8ms;
 /// Longer than the commit of an urgent request.
@@ -60,13 +61,14 @@ class AgentServer::Shard {
     listener_ = std::move(listener);
     thread_ = std::jthread([this] {
       pthread_setname_np(pthread_self(), "agent-sessions");
-      loop_.run_in_batches([this] { return get_pause(); });
+      loop_.run_in_batches([this] { pause_thread(); });
     });
     return {};
   }
 
-  void queue_message(SessionId session_id, std::string bytes) {
-    outbox_.emplace_back(session_id ^ index_ << kShardIndexShift, std::move(bytes));
+  void queue_update(SessionId session_id, const proto::AgentUpdate& update) {
+    has_awaited_update_ |= update.has_config() || !update.queries().empty();
+    outbox_.emplace_back(session_id ^ index_ << kShardIndexShift, update.SerializeAsString());
   }
 
   void flush_messages() {
@@ -81,6 +83,9 @@ class AgentServer::Shard {
         }
       }
     });
+    if (std::exchange(has_awaited_update_, false)) {
+      suspend_pauses();
+    }
   }
 
  private:
@@ -88,12 +93,23 @@ class AgentServer::Shard {
     return session.get_id() | index_ << kShardIndexShift;
   }
 
-  /// A pause pays only with many sessions, and must not delay the answer to an awaited report.
-  Duration get_pause() const {
+  /// Lets messages accumulate, which pays only with many sessions.
+  void pause_thread() {
     const auto session_count = static_cast<std::int64_t>(listener_->get_session_count());
-    return get_monotonic_time() < awaited_report_time_ + kUnpausedPeriod
-               ? 0s
-               : std::min<Duration>(session_count / kSessionsPerPauseMillisecond * 1ms, kMaxPause);
+    const Duration pause =
+        std::min<Duration>(session_count / kSessionsPerPauseMillisecond * 1ms, kMaxPause);
+    if (pause > 0s) {
+      std::unique_lock lock(pause_mutex_);
+      pause_condition_.wait_for(lock, pause,
+                                [this] { return get_monotonic_time() < unpaused_until_; });
+    }
+  }
+
+  /// Ends the current pause and prevents others for kUnpausedPeriod. Thread-safe.
+  void suspend_pauses() {
+    const std::scoped_lock lock(pause_mutex_);
+    unpaused_until_ = get_monotonic_time() + kUnpausedPeriod;
+    pause_condition_.notify_one();
   }
 
   void handle_message(Session& session, std::string_view bytes) {
@@ -102,7 +118,7 @@ class AgentServer::Shard {
     if (peer.role == Role::Agent &&
         event.report.emplace().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
       if (is_awaited(event)) {
-        awaited_report_time_ = get_monotonic_time();
+        suspend_pauses();
       }
       server_.push_event(std::move(event));
     } else {
@@ -114,8 +130,11 @@ class AgentServer::Shard {
 
   AgentServer& server_;
   std::size_t index_;
-  MonotonicTime awaited_report_time_;
-  /// Used on the controller's loop only.
+  std::mutex pause_mutex_;
+  std::condition_variable pause_condition_;
+  MonotonicTime unpaused_until_;
+  /// These two are used on the controller's loop only.
+  bool has_awaited_update_ = false;
   std::vector<std::pair<std::uint64_t, std::string>> outbox_;
   EventLoop loop_;
   std::unique_ptr<SessionListener> listener_;
@@ -141,7 +160,7 @@ Result<std::unique_ptr<AgentServer>> AgentServer::listen(
 }
 
 void AgentServer::queue_update(SessionId session_id, const proto::AgentUpdate& update) {
-  shards_[session_id >> kShardIndexShift]->queue_message(session_id, update.SerializeAsString());
+  shards_[session_id >> kShardIndexShift]->queue_update(session_id, update);
 }
 
 void AgentServer::flush_updates() {

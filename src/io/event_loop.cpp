@@ -6,7 +6,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <thread>
 
 #include "io/clock.h"
 
@@ -24,12 +23,12 @@ void EventLoop::run() {
   context_->run();
 }
 
-void EventLoop::run_in_batches(const std::function<Duration()>& get_pause) {
+void EventLoop::run_in_batches(const std::function<void()>& pause_thread) {
   const auto work = asio::make_work_guard(*context_);
   context_->restart();
   while (context_->run_one() != 0) {
     context_->poll();
-    std::this_thread::sleep_for(get_pause());
+    pause_thread();
   }
 }
 

@@ -22,9 +22,9 @@ class EventLoop {
 
   /// Runs until stop() is called. It may be called again afterwards.
   void run();
-  /// Like run(), but sleeps for `get_pause()` whenever no callback is ready. The events of a pause
+  /// Like run(), but calls `pause_thread` whenever no callback is ready. The events of a pause
   /// share one wake-up, which costs more than a small message.
-  void run_in_batches(const std::function<Duration()>& get_pause);
+  void run_in_batches(const std::function<void()>& pause_thread);
 
   /// Runs until `predicate` is true or `timeout` has passed, and returns the predicate's value.
   bool run_until(const std::function<bool()>& predicate, Duration timeout);
