@@ -44,6 +44,7 @@ TEST_F(FailoverTest, AwaitsBorderDurabilityOnlyWhileAControllerIsDown) {
   ASSERT_TRUE(lease_blocks(0, 1));
   EXPECT_FALSE(borders[0].was_asked_for_durability);
   kill_controller(2);
+  run_for(kPeerTimeout);
   ASSERT_TRUE(lease_blocks(0, 2));
   EXPECT_TRUE(borders[0].was_asked_for_durability);
 }
