@@ -93,7 +93,7 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
   const std::size_t full_agent_count =
       (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;
   const std::size_t forwarding_count = available.size() - layout.internet_workers.size();
-  const std::size_t max_agent_cpu_count = forwarding_count * (has_many_agents ? 12 : 10) / 15;
+  const std::size_t max_agent_cpu_count = forwarding_count * (has_many_agents ? 7 : 6) / 9;
   distribute_processes(layout.agents,
                        take_cpus(available, std::min(full_agent_count, max_agent_cpu_count)));
   if (has_many_agents) {

@@ -267,6 +267,9 @@ std::string format_summary(const Plan& plan, const RunResults& results) {
     text += fmt::format(" {}={:.2f}", kind, usage.cpu_seconds / to_seconds(plan.scenario.duration));
   }
   text += '\n';
+  if (const std::uint64_t count = results.traffic.events.expired_packets; count != 0) {
+    text += fmt::format("{} packets reached a server too late to be checked for reuse\n", count);
+  }
   for (const std::string& example : collect_violations(results).examples) {
     text += fmt::format("example: {}\n", example);
   }

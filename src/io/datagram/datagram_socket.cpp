@@ -25,8 +25,9 @@ constexpr std::size_t kMinSegmentSize = 1024;
 constexpr std::size_t kIpv4AndUdpHeaderSize = 28;
 constexpr int kDefaultMtu = 1500;
 constexpr std::size_t kMaxCachedLimitCount = 65536;
-/// A lower bound of the buffer space that the kernel charges for one datagram.
-constexpr std::size_t kMinDatagramCharge = 256;
+/// A lower bound of the buffer space that the kernel charges for one datagram besides its
+/// payload: an sk_buff and an skb_shared_info.
+constexpr std::size_t kMinDatagramCharge = 576;
 
 /// Returns the MTU of the route to `destination`. Connecting a UDP socket sends nothing.
 std::size_t query_path_mtu(Endpoint destination) {
@@ -199,8 +200,10 @@ void DatagramSocket::split_message(mmsghdr& message) {
 }
 
 std::size_t DatagramSocket::discard_queued() {
-  // The bound ends the loop when datagrams arrive faster than they are discarded.
-  const std::size_t max_count = static_cast<std::size_t>(options_.buffer_size) / kMinDatagramCharge;
+  // The bound ends the loop when datagrams arrive faster than they are discarded. The kernel
+  // doubles buffer_size.
+  const std::size_t max_count =
+      2 * static_cast<std::size_t>(options_.buffer_size) / kMinDatagramCharge;
   std::size_t discarded_count = 0;
   while (discarded_count < max_count && recv(get_descriptor(), nullptr, 0, 0) >= 0) {
     ++discarded_count;
