@@ -40,4 +40,5 @@ it, so containers lost their QUIC traffic.
 
 Debian's 6.1.197 under QEMU's software emulation, with one controller, one border and 2 MB transfers:
 `fastpath_test` and the fast path, attachment and guest tunnel tests of `tests/cluster/hosts`. No speed was
-measured on that kernel.
+measured on that kernel. The fast path tests have a `udp_timeout` of 4 s, which emulated CLI calls can
+outlast: they passed once the node list was cached and, for the test with 400 flows, the timeout was 20 s.
