@@ -23,8 +23,7 @@ PERMITTED_HEADERS = {
     "src/base/address.cpp": {"arpa/inet.h"},  # inet_pton.
     "src/base/check.cpp": {"cstdio"},  # The message before an abort.
     # Memory allocators: huge pages, and a thread that prefaults them.
-    "src/agent/nat/tables/table_memory.cpp": {"sys/mman.h", "condition_variable", "thread"},
-    "src/border/forwarding/forwarding_table.cpp": {"sys/mman.h"},
+    "src/base/huge_pages.cpp": {"sys/mman.h"},
 }
 CLOCK_OR_ENTROPY = re.compile(r"clock::now|\brandom_device\b|\b(?:clock_gettime|getentropy|getenv|rand)\(")
 

@@ -1,28 +1,23 @@
 #include "border/forwarding/forwarding_table.h"
 
-#include <sys/mman.h>
+#include "base/huge_pages.h"
 
 namespace blocknat::border {
 namespace {
 
-constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
-
 /// Backs large allocations with transparent huge pages.
 class HugePageResource final : public std::pmr::memory_resource {
-  static std::size_t get_alignment(std::size_t size, std::size_t alignment) {
-    return size >= kHugePageSize ? kHugePageSize : alignment;
-  }
-
   void* do_allocate(std::size_t size, std::size_t alignment) override {
-    void* memory = std::pmr::new_delete_resource()->allocate(size, get_alignment(size, alignment));
-    if (size >= kHugePageSize) {
-      madvise(memory, size, MADV_HUGEPAGE);
-    }
-    return memory;
+    return size >= kHugePageSize ? map_memory(size, PageSize::Huge)
+                                 : std::pmr::new_delete_resource()->allocate(size, alignment);
   }
 
   void do_deallocate(void* memory, std::size_t size, std::size_t alignment) override {
-    std::pmr::new_delete_resource()->deallocate(memory, size, get_alignment(size, alignment));
+    if (size >= kHugePageSize) {
+      unmap_memory(static_cast<std::byte*>(memory), size);
+    } else {
+      std::pmr::new_delete_resource()->deallocate(memory, size, alignment);
+    }
   }
 
   bool do_is_equal(const memory_resource& other) const noexcept override { return this == &other; }

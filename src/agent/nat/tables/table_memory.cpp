@@ -1,25 +1,15 @@
 #include "agent/nat/tables/table_memory.h"
 
-#include <sys/mman.h>
-
 #include <mutex>
-#include <new>
+
+#include "base/huge_pages.h"
 
 namespace blocknat::nat {
 namespace {
 
-constexpr std::size_t kHugePageSize = 2 << 20;
 constexpr std::size_t kSmallPageSize = 4096;
 constexpr std::size_t kPagesPerRegion = kHugePageSize / kTablePageSize;
 constexpr std::size_t kMaxReservePageCount = 8 * kPagesPerRegion;
-
-std::byte* allocate_region(bool use_huge_page) {
-  auto* const region =
-      static_cast<std::byte*>(::operator new(kHugePageSize, std::align_val_t{kHugePageSize}));
-  // Advisory: on a kernel without transparent huge pages it fails, and only speed differs.
-  ::madvise(region, kHugePageSize, use_huge_page ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
-  return region;
-}
 
 /// Regions are kept for the life of the process; freed pages are reused.
 class PagePool {
@@ -28,7 +18,7 @@ class PagePool {
     const std::scoped_lock lock(mutex_);
     if (free_pages_.empty()) {
       // The first region has small pages, so that an idle agent's resident memory stays small.
-      add_region(allocate_region(region_count_ != 0));
+      add_region(map_memory(kHugePageSize, region_count_ == 0 ? PageSize::Small : PageSize::Huge));
     }
     const std::size_t reserve_count =
         std::min(region_count_ * kPagesPerRegion / 2, kMaxReservePageCount);
@@ -90,7 +80,7 @@ void set_table_shortage_handler(std::function<void()> handler) {
 }
 
 std::byte* prepare_table_region() {
-  std::byte* const region = allocate_region(true);
+  std::byte* const region = map_memory(kHugePageSize, PageSize::Huge);
   for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize) {
     region[offset] = {};
   }
