@@ -71,7 +71,7 @@ class Generator:
         return result
 
     def open_flows(self, **options: float) -> None:
-        result = self.run_load("hypervisor", thread_count=len(list_generator_cpus(self.testbed)[:4]), **options)
+        result = self.run_load("hypervisor", thread_count=len(list_generator_cpus(self.testbed)), **options)
         if result.completed < 0.999 * result.started:
             sys.exit(f"{self.system}: the initial flows could not be opened: {result}")
 

@@ -72,7 +72,8 @@ class Benchmark:
 
     def open_flows(self, flow_count: int, **options: float) -> None:
         first_flow = self.take_flow_numbers(flow_count)
-        for generator in self.generators:
+        # blocknat goes last, so that its check of each live flow once a minute is not charged to a few new ones.
+        for generator in sorted(self.generators, key=lambda entry: bool(entry.testbed.daemon_ids)):
             generator.open_flows(first_flow=first_flow, flow_count=flow_count, **options)
 
     def take_flow_numbers(self, count: int) -> int:
