@@ -162,7 +162,7 @@ class Benchmark:
             generator.testbed.run_shell("host-0", "ip neighbor flush dev vnet0 nud permanent")
             generator.testbed.run_shell("internet",
                                         "iperf3 --server --daemon; until ss -Hltn | grep -q 5201; do :; done")
-        for name, option in (("upload", ""), ("download", "--reverse")) * self.round_count:
+        for name, option in (("upload", ""), ("download", "--reverse")) * 2 * self.round_count:
             for generator in self.generators:
                 report = json.loads(generator.testbed.run_shell(
                     "vm", f"iperf3 --client 198.51.100.1 --zerocopy --length 1M --json --time 1 {option} "

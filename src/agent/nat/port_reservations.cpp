@@ -70,6 +70,9 @@ void adopt_flow(TranslatorState& state, const OpenedFlow& opened) {
 void prefetch_adoption(TranslatorState& state, const OpenedFlow& opened) {
   const Reservation& reservation = state.offload->reservations[opened.offer_index];
   const ReservationKey& key = reservation.key;
+  if (opened.handle < state.offload->flow_indexes.size()) {
+    __builtin_prefetch(&state.offload->flow_indexes[opened.handle]);
+  }
   __builtin_prefetch(reservation.positions.data() + reservation.used_count);
   __builtin_prefetch(state.flows.get_index(Direction::Outbound)
                          .locate_bucket(state.flows.hash_key(make_outbound_key(

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kMaxClockLag = 22ms;
 /// Keeps tick differences inside a signed 32-bit number.
 constexpr Duration kMaxIdleTimeout = 240h;
+constexpr std::size_t kPrefetchGroupSize = 32;
 
 std::uint32_t to_ticks(Duration duration) {
   return static_cast<std::uint32_t>(duration.count() >> kTickShift);
@@ -156,12 +157,17 @@ bool KernelFlowTable::offer_ports(const nat::PortOffer& offer, std::uint16_t vm_
   }
   entry.offer = {offer.index, kEndOfOfferIndex, to_ticks(offer.deadline.time_since_epoch()),
                  offer.pattern.protocol};
-  std::for_each(offer.ports.rbegin(), offer.ports.rend(), [&](const nat::PortOffer::Port& port) {
-    entry.public_address = to_wire(port.public_endpoint.address);
-    entry.public_port = to_wire(port.public_endpoint.port);
-    entry.lease_id = port.lease_id.get_value();
-    entry.offer.next_entry_index = allocate_entry(entry);
-  });
+  for (std::span ports(offer.ports); !ports.empty();) {
+    const std::span group = ports.last(std::min(ports.size(), kPrefetchGroupSize));
+    for (const nat::PortOffer::Port& port : group) {
+      __builtin_prefetch(
+          &locate_flow(make_key(offer.pattern.protocol, port.public_endpoint, offer.pattern.remote))
+               .bucket);
+    }
+    std::for_each(group.rbegin(), group.rend(),
+                  [&](const auto& port) { prepend_port(entry, port); });
+    ports = ports.first(ports.size() - group.size());
+  }
   offered_port_count_ += offer.ports.size();
   offer_references_.resize(std::max<std::size_t>(offer_references_.size(), offer.index + 1));
   offer_references_[offer.index] = reference;
@@ -174,6 +180,10 @@ void KernelFlowTable::withdraw_ports(std::uint32_t offer_index) {
   std::uint32_t index = std::exchange(*offer_references_[offer_index], 0) & kEntryIndexMask;
   lock.unlock();
   for (; index != kEndOfOfferIndex; index = entries_[index].offer.next_entry_index) {
+    if (const FlowEntry& entry = entries_[index]; entry.offer.has_inbound_reference) {
+      publish_word(*locate_flow(entry.get_public_key(entry.offer.protocol)).find_reference(index),
+                   0);
+    }
     free_entry(index);
     --offered_port_count_;
   }
@@ -230,6 +240,20 @@ std::uint32_t KernelFlowTable::allocate_entry(const FlowEntry& contents) {
   entries_[index] = contents;
   ++entry_counts_[contents.vm_port_index];
   return index;
+}
+
+void KernelFlowTable::prepend_port(FlowEntry& pattern, const nat::PortOffer::Port& port) {
+  pattern.public_address = to_wire(port.public_endpoint.address);
+  pattern.public_port = to_wire(port.public_endpoint.port);
+  pattern.lease_id = port.lease_id.get_value();
+  if (constexpr std::ptrdiff_t kDistance = 8; std::ssize(free_indexes_) >= kDistance) {
+    __builtin_prefetch(&entries_[free_indexes_.end()[-kDistance]]);
+  }
+  const std::uint32_t index = allocate_entry(pattern);
+  entries_[index].offer.has_inbound_reference =
+      pattern.remote_address.raw != 0 &&
+      add_reference(locate_flow(pattern.get_public_key(pattern.offer.protocol)), index) != nullptr;
+  pattern.offer.next_entry_index = index;
 }
 
 void KernelFlowTable::free_entry(std::uint32_t index) {

@@ -59,6 +59,8 @@ class KernelFlowTable {
   std::uint32_t* add_reference(KeyLocation location, std::uint32_t index);
   std::size_t count_free_entries() const;
   std::uint32_t allocate_entry(const FlowEntry& contents);
+  /// Prepends an entry for `port` to the list that `pattern` links to.
+  void prepend_port(FlowEntry& pattern, const nat::PortOffer::Port& port);
   void free_entry(std::uint32_t index);
 
   const AgentSettings& settings_;

@@ -114,6 +114,8 @@ struct OfferLink {
   uint32_t next_entry_index;
   uint32_t deadline_tick;
   IpProtocol protocol;
+  /// The daemon has indexed the public key, which saves the program a cache miss.
+  bool has_inbound_reference;
 };
 
 /// One cache line. A program or the daemon swaps `lock` for kFlowLocked before it trusts or writes

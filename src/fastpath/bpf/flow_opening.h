@@ -94,6 +94,17 @@ inline bool plan_opening(const __sk_buff& buffer, const AgentSettings& settings,
   return plan.offer != nullptr;
 }
 
+inline bool add_inbound_reference(const FlowKey& key, uint32_t entry_index,
+                                  const AgentSettings& settings, const OpeningPlan& plan) {
+  const FlowHash hash = hash_flow(key, settings);
+  uint32_t* reference = find_free_reference(find_element(flow_buckets, hash.bucket_index));
+  if (reference == nullptr || reference == plan.outbound_reference) {
+    return false;
+  }
+  *reference = hash.tag | entry_index;
+  return true;
+}
+
 /// Requires the queue's lock. Changes nothing if it returns false.
 inline bool insert_flow(const __sk_buff& buffer, const AgentSettings& settings, OpeningQueue& queue,
                         const nat::FlowProgress& progress, FlowLookup& lookup) {
@@ -110,17 +121,14 @@ inline bool insert_flow(const __sk_buff& buffer, const AgentSettings& settings, 
     return false;
   }
   const FlowKey& key = lookup.key;
-  const FlowHash inbound_hash = hash_flow({entry->public_address.raw, key.remote_address,
-                                           entry->public_port.raw, key.remote_port, key.protocol},
-                                          settings);
-  uint32_t* inbound_reference =
-      find_free_reference(find_element(flow_buckets, inbound_hash.bucket_index));
-  if (inbound_reference == nullptr || inbound_reference == plan.outbound_reference) {
+  if (!entry->offer.has_inbound_reference &&
+      !add_inbound_reference({entry->public_address.raw, key.remote_address, entry->public_port.raw,
+                              key.remote_port, key.protocol},
+                             index, settings, plan)) {
     return false;
   }
   *plan.offer = (*plan.offer & ~kEntryIndexMask) | entry->offer.next_entry_index;
   *plan.outbound_reference = lookup.hash.tag | index;
-  *inbound_reference = inbound_hash.tag | index;
   if (plan.destination_reference != nullptr) {
     *plan.destination_reference = plan.destination_tag | kExclusionIndex;
   }
