@@ -61,9 +61,11 @@ def find_longest_gap(samples: list[tuple[float, int]], fault_time: float) -> flo
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=5, choices=range(1, 11))
-    fault_names = list(FAULTS) * parser.parse_args().repeats
+    parser.add_argument("--binary-directory", type=pathlib.Path, default=simulator.BINARY_DIRECTORY)
+    options = parser.parse_args()
+    fault_names = list(FAULTS) * options.repeats
     samples: list[tuple[float, int]] = []
-    with simulator.start_simulator(build_scenario(fault_names)) as run:
+    with simulator.start_simulator(build_scenario(fault_names), binary_directory=options.binary_directory) as run:
         run.wait_for_log_text("connections/s")
         for server in yaml.safe_load(run.context_path.read_text())["servers"]:
             threading.Thread(target=poll_lease_count, args=(server.split(":")[0], samples), daemon=True).start()

@@ -47,6 +47,7 @@ void ControllerNode::end_process(bool is_power_loss) {
     if (!is_power_loss && &peer != this) {
       get_world().network.send_message(*this, peer, [this, &peer] {
         peer.core_->handle_peer_disconnected(get_name(), peer.get_time());
+        peer.member_->get_recovery().handle_peer_disconnected(get_name(), peer.get_time());
       });
     }
   }

@@ -82,6 +82,12 @@ void RecoveryCore::handle_peer_status(const std::string& peer_name, const Recove
   }
 }
 
+void RecoveryCore::handle_peer_disconnected(const std::string& peer_name,
+                                            MonotonicTime current_time) {
+  peers_.erase(peer_name);
+  reconcile(current_time);
+}
+
 void RecoveryCore::handle_border_witnesses(std::vector<BorderWitness> witnesses,
                                            MonotonicTime current_time) {
   border_witnesses_ = std::move(witnesses);
@@ -224,7 +230,8 @@ void RecoveryCore::reconcile_stopped(MonotonicTime current_time) {
   }
   const Status may_propose = check_proposal();
   const bool hears_all = peers_.size() + 1 == config_.controller_names.size();
-  const Duration timeout = is_override_requested() ? kOverrideTimeout : kAbsentControllerTimeout;
+  const Duration absent_timeout = has_awaited_absent_peers_ ? 0s : kAbsentControllerTimeout;
+  const Duration timeout = is_override_requested() ? kOverrideTimeout : absent_timeout;
   if (has_persisted(may_propose.has_value(), hears_all ? 0s : timeout, current_time)) {
     propose_cold_start(current_time);
   } else {
@@ -321,6 +328,7 @@ void RecoveryCore::reconcile_voting(MonotonicTime current_time) {
                                 1 + count_peers(is_voting) + stopped_log_count >= get_majority();
   if (has_persisted(needs_cold_start, get_quorum_loss_timeout(), current_time)) {
     stop_member();
+    has_awaited_absent_peers_ = true;
   } else if (!has_quorum_ || count_voters() < get_majority()) {
     wait_reason_ = fmt::format("the store has no quorum: {} of {} controllers are reachable voters",
                                count_voters(), config_.controller_names.size());
@@ -340,6 +348,7 @@ bool RecoveryCore::promise_epoch(std::uint64_t epoch) {
 
 void RecoveryCore::enter_phase(RecoveryStatus::Phase phase) {
   phase_ = phase;
+  has_awaited_absent_peers_ = false;
   wait_start_time_.reset();
 }
 
@@ -426,10 +435,11 @@ const std::string* RecoveryCore::find_sponsor() const {
   return nullptr;
 }
 
-// No election is worth waiting for while most voters are gone.
+// No election is worth waiting for while most voters are gone. A seed's voters have yet to join.
 Duration RecoveryCore::get_quorum_loss_timeout() const {
-  return has_quorum_ || count_voters() >= get_majority() ? kQuorumLossTimeout
-                                                         : kAbsentControllerTimeout;
+  return (has_quorum_ && !is_established_) || count_voters() >= get_majority()
+             ? kQuorumLossTimeout
+             : kAbsentControllerTimeout;
 }
 
 bool RecoveryCore::admits_all() const {

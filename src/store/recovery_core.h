@@ -53,6 +53,8 @@ class RecoveryCore {
 
   void handle_peer_status(const std::string& peer_name, const proto::RecoveryStatus& status,
                           MonotonicTime current_time);
+  /// Forgets a peer whose process has ended, without waiting for its timeout.
+  void handle_peer_disconnected(const std::string& peer_name, MonotonicTime current_time);
   /// Replaces the reports of the borders that are reachable now.
   void handle_border_witnesses(std::vector<BorderWitness> witnesses, MonotonicTime current_time);
   /// `position` is empty for an empty or unreadable disk.
@@ -126,6 +128,8 @@ class RecoveryCore {
   /// Not durable: a controller that returns much later must not repeat the override.
   bool requests_override_ = false;
   bool is_forced_ = false;
+  /// The member stopped for lack of a quorum, so the absent controllers have had their time.
+  bool has_awaited_absent_peers_ = false;
   std::optional<SeedContents> seed_contents_;
   ColdStartRounds rounds_;
   /// The peers that promised the epoch which this controller proposed.

@@ -126,6 +126,21 @@ TEST_F(RecoveryCoreTest, StopsVotingWhenABorderHasPromisedALaterEpoch) {
   EXPECT_FALSE(sent_status.has_log_position());
 }
 
+TEST_F(RecoveryCoreTest, SurvivorWaitsOnlyOnceForAControllerThatHasExited) {
+  core.handle_peer_status("b", build_voting_status(true), time);
+  core.handle_peer_status("c", build_voting_status(true), time);
+  core.handle_member_promoted(time);
+  core.handle_peer_disconnected("c", time);
+  report_log("b", kOwnIndex);
+
+  core.handle_timeout(time += 299ms);
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::VOTING);
+  core.handle_timeout(time += 1ms);
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::STOPPING);
+  core.handle_member_stopped(LogPosition{kEpoch, 1, kOwnIndex}, time);
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+}
+
 TEST_F(RecoveryCoreTest, IgnoresAPeerWithAnotherControllerList) {
   RecoveryStatus status = build_voting_status(true);
   status.set_controller_list_hash(1);

@@ -14,7 +14,7 @@ constexpr SessionLimits kSessionLimits{.idle_timeout = 2s,
 
 Result<std::unique_ptr<RecoveryTransport>> RecoveryTransport::start(
     EventLoop& loop, const TlsContext& tls, const StoreOptions& options,
-    const StatusHandler& on_status) {
+    const StatusHandler& on_status, const DisconnectHandler& on_disconnect) {
   if (tls.get_identity().name != options.name) {
     return make_error("the certificate in {} is for {}, expected {}",
                       options.credentials_directory.native(), tls.get_identity().name,
@@ -35,8 +35,15 @@ Result<std::unique_ptr<RecoveryTransport>> RecoveryTransport::start(
       on_status(session.get_peer().name, status);
     }
   };
-  handlers.on_close = [self = transport.get()](Session& session, std::string_view) {
+  handlers.on_close = [self = transport.get(), on_disconnect](Session& session, std::string_view) {
     std::erase(self->sessions_, &session);
+    const PeerIdentity& peer = session.get_peer();
+    if (peer.role == Role::Controller &&
+        std::ranges::none_of(self->sessions_, [&](const Session* other) {
+          return other->get_peer().name == peer.name;
+        })) {
+      on_disconnect(peer.name);
+    }
   };
 
   const Ipv4Address own_address = options.controllers.at(options.name);

@@ -16,10 +16,13 @@ class RecoveryTransport {
  public:
   using StatusHandler =
       std::function<void(const std::string& peer_name, const proto::RecoveryStatus&)>;
+  /// Called when the last session with a controller has closed.
+  using DisconnectHandler = std::function<void(const std::string& peer_name)>;
 
   static Result<std::unique_ptr<RecoveryTransport>> start(EventLoop& loop, const TlsContext& tls,
                                                           const StoreOptions& options,
-                                                          const StatusHandler& on_status);
+                                                          const StatusHandler& on_status,
+                                                          const DisconnectHandler& on_disconnect);
 
   void broadcast_status(const proto::RecoveryStatus& status);
 

@@ -97,7 +97,12 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
       core_.handle_peer_status(peer_name, status, get_monotonic_time());
       publish_state();
     };
-    BLOCKNAT_ASSIGN_OR_RETURN(transport, RecoveryTransport::start(loop, tls_, options_, on_status));
+    const auto on_disconnect = [this](const std::string& peer_name) {
+      core_.handle_peer_disconnected(peer_name, get_monotonic_time());
+      publish_state();
+    };
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        transport, RecoveryTransport::start(loop, tls_, options_, on_status, on_disconnect));
     transport_ = std::move(transport);
     stop_member();
     timer_.set_timeout(0s);
