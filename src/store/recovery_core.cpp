@@ -85,6 +85,7 @@ void RecoveryCore::handle_peer_status(const std::string& peer_name, const Recove
 void RecoveryCore::handle_peer_disconnected(const std::string& peer_name,
                                             MonotonicTime current_time) {
   peers_.erase(peer_name);
+  absence_start_time_ = current_time;
   reconcile(current_time);
 }
 
@@ -174,11 +175,14 @@ bool RecoveryCore::is_peer_joining(const std::string& peer_name) const {
 }
 
 void RecoveryCore::reconcile(MonotonicTime current_time) {
-  std::erase_if(peers_, [&](const auto& peer) {
+  const std::size_t expired_count = std::erase_if(peers_, [&](const auto& peer) {
     const bool is_seeding = peer.second.status.phase() == RecoveryStatus::SEEDING;
     return current_time - peer.second.receive_time >
            (is_seeding ? kSeedingPeerTimeout : kPeerTimeout);
   });
+  if (expired_count > 0 || !absence_start_time_) {
+    absence_start_time_ = current_time;
+  }
   follow_newest_promise();
   switch (phase_) {
     case RecoveryStatus::STOPPED:
@@ -230,7 +234,9 @@ void RecoveryCore::reconcile_stopped(MonotonicTime current_time) {
   }
   const Status may_propose = check_proposal();
   const bool hears_all = peers_.size() + 1 == config_.controller_names.size();
-  const Duration absent_timeout = has_awaited_absent_peers_ ? 0s : kAbsentControllerTimeout;
+  const Duration absent_timeout = current_time - *absence_start_time_ >= kAbsentControllerTimeout
+                                      ? 0s
+                                      : kAbsentControllerTimeout;
   const Duration timeout = is_override_requested() ? kOverrideTimeout : absent_timeout;
   if (has_persisted(may_propose.has_value(), hears_all ? 0s : timeout, current_time)) {
     propose_cold_start(current_time);
@@ -328,7 +334,6 @@ void RecoveryCore::reconcile_voting(MonotonicTime current_time) {
                                 1 + count_peers(is_voting) + stopped_log_count >= get_majority();
   if (has_persisted(needs_cold_start, get_quorum_loss_timeout(), current_time)) {
     stop_member();
-    has_awaited_absent_peers_ = true;
   } else if (!has_quorum_ || count_voters() < get_majority()) {
     wait_reason_ = fmt::format("the store has no quorum: {} of {} controllers are reachable voters",
                                count_voters(), config_.controller_names.size());
@@ -348,7 +353,6 @@ bool RecoveryCore::promise_epoch(std::uint64_t epoch) {
 
 void RecoveryCore::enter_phase(RecoveryStatus::Phase phase) {
   phase_ = phase;
-  has_awaited_absent_peers_ = false;
   wait_start_time_.reset();
 }
 

@@ -128,8 +128,6 @@ class RecoveryCore {
   /// Not durable: a controller that returns much later must not repeat the override.
   bool requests_override_ = false;
   bool is_forced_ = false;
-  /// The member stopped for lack of a quorum, so the absent controllers have had their time.
-  bool has_awaited_absent_peers_ = false;
   std::optional<SeedContents> seed_contents_;
   ColdStartRounds rounds_;
   /// The peers that promised the epoch which this controller proposed.
@@ -143,6 +141,8 @@ class RecoveryCore {
 
   /// When the condition that the current phase is waiting out began.
   std::optional<MonotonicTime> wait_start_time_;
+  /// When this controller started, or last lost a peer.
+  std::optional<MonotonicTime> absence_start_time_;
   MonotonicTime retry_time_;
   MonotonicTime next_broadcast_time_;
   std::string last_broadcast_;
