@@ -64,6 +64,17 @@ TEST_F(RevocationTest, BrakeHoldsWithoutBorderReports) {
   EXPECT_EQ(get_leases().get_leased_count(), 8);
 }
 
+TEST_F(RevocationTest, LostBorderReportDelaysRevocation) {
+  agents[0].is_connected = false;
+  run_for(kHostTimeout - 1s);
+  borders[0].is_connected = false;
+  run_for(1200ms);
+  borders[0].is_connected = true;
+  run_for(900ms);
+  EXPECT_EQ(get_leases().get_leased_count(), 8);
+  EXPECT_TRUE(run_until([&] { return get_quarantined_count() == 2; }, 1s));
+}
+
 TEST_F(RevocationTest, MembershipChangeRestartsHostTimeout) {
   agents[0].is_connected = false;
   run_for(kHostTimeout / 2);

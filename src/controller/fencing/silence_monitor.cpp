@@ -7,6 +7,8 @@ namespace blocknat::controller {
 namespace {
 
 constexpr Duration kStallThreshold = 1s;
+/// Covers one probe of a host that has traffic or no controller.
+constexpr Duration kMinGaplessPeriod = 1s;
 /// An agent whose controller is unreachable needs up to 4 s to notice and to choose another.
 constexpr Duration kMinMembershipDelay = 6s;
 
@@ -81,7 +83,7 @@ std::optional<std::string> SilenceMonitor::check_border_coverage(MonotonicTime c
     const BorderRecord* border = view_.borders.find_record(member.name());
     if (!view_.is_border_heard(member, current_time)) {
       ++silent_count;
-    } else if (border == nullptr || !border->has_recent_liveness(current_time) ||
+    } else if (border == nullptr || border->has_liveness_gap(kMinGaplessPeriod, current_time) ||
                current_time - border->liveness_start_time < view_.get_host_timeout() / 2) {
       return fmt::format("{} is running and has not reported which hosts it hears", member.name());
     }

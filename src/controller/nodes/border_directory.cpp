@@ -29,6 +29,9 @@ const BorderRecord* BorderDirectory::record_report(SessionId session_id, const s
     if (!record.has_recent_liveness(current_time)) {
       record.liveness_start_time = current_time;
     }
+    if (record.has_liveness_gap(0s, current_time)) {
+      record.liveness_gap_end_time = current_time;
+    }
     record.liveness_time = current_time;
     const auto& border_ids = report.liveness().heard_border_ids();
     record.heard_border_ids.assign(border_ids.begin(), border_ids.end());

@@ -12,6 +12,8 @@ namespace blocknat::controller {
 
 /// A border that has been silent for this long is no longer heard.
 inline constexpr Duration kBorderSilenceTimeout = 1500ms;
+/// Liveness reports are 500 ms apart, so a longer interval means that one was lost or is late.
+inline constexpr Duration kMaxLivenessInterval = 750ms;
 
 struct BorderRecord {
   /// 0 while the border is not connected.
@@ -23,12 +25,19 @@ struct BorderRecord {
   std::optional<MonotonicTime> liveness_time;
   /// The start of the current uninterrupted series of liveness reports.
   MonotonicTime liveness_start_time;
+  /// The time of the last liveness report that followed a missing one.
+  MonotonicTime liveness_gap_end_time;
 
   bool is_heard(MonotonicTime current_time) const {
     return current_time - report_time < kBorderSilenceTimeout;
   }
   bool has_recent_liveness(MonotonicTime current_time) const {
     return liveness_time && current_time - *liveness_time < kBorderSilenceTimeout;
+  }
+  /// A report names only the hosts heard since the previous one, so a lost report hides some.
+  bool has_liveness_gap(Duration period, MonotonicTime current_time) const {
+    return !liveness_time || current_time - *liveness_time > kMaxLivenessInterval ||
+           current_time - liveness_gap_end_time < period;
   }
 };
 
