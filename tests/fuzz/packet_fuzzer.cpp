@@ -125,7 +125,11 @@ class Harness : private TranslatorSink {
                   .lease_id = LeaseId(origin),
                   .length = static_cast<std::uint32_t>(bytes.size()),
                   .vm_index = origin};
-    (is_outbound ? translate_outbound : translate_inbound)({&packet, 1}, current_time_);
+    if (is_outbound) {
+      translate_outbound({&packet, 1}, current_time_);
+    } else {
+      translate_inbound({&packet, 1}, current_time_);
+    }
     if (packet.should_forward && is_outbound) {
       send_to_border(packet.lease_id, bytes);
     } else if (packet.should_forward) {

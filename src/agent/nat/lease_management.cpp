@@ -16,9 +16,9 @@ constexpr Duration kShortageDuration = 1s;
 constexpr Duration kGrantRetention = 200ms;
 constexpr Duration kEvaluationInterval = 1s;
 constexpr Duration kPressureEvaluationInterval = 200ms;
-constexpr std::uint32_t kMaxReleasesPerEvaluation = 1024;
+constexpr std::uint32_t kMaxReleasesPerEvaluation = 512;
 /// Evaluation pauses between pools after this many blocks and destinations.
-constexpr std::size_t kEvaluationSliceEntries = 1024;
+constexpr std::size_t kEvaluationSliceEntries = 512;
 
 std::uint32_t to_block_count(const Pool& pool, std::int64_t port_count) {
   const std::int64_t block_size = pool.config.block_size;

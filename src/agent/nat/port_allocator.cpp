@@ -153,10 +153,11 @@ Tuple reserve_tuple(TranslatorState& state, VmIndex vm_index, const DestinationK
   }
   Vm& vm = state.vms[vm_index];
   BlockSet& blocks = state.pools[key.pool_index].blocks;
-  state.destinations[destination_index].ports.set_port(position, blocks);
-  const bool had_excess = state.destinations[destination_index].excess_count != 0;
+  Destination& destination = state.destinations[destination_index];
+  destination.ports.set_port(position, blocks);
+  const bool had_excess = destination.excess_count != 0;
   state.destinations.increment_counts(destination_index, vm_index, vm.floor);
-  if (!had_excess && state.destinations[destination_index].excess_count != 0) [[unlikely]] {
+  if (!had_excess && destination.excess_count != 0) [[unlikely]] {
     state.pools[key.pool_index].excess_destination_indexes.push_back(destination_index);
   }
   ++blocks.get_chunk_block(position.chunk_index).tuple_count;
