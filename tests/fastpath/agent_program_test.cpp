@@ -66,6 +66,24 @@ TEST_F(AgentProgramTest, IdleFlowExpiresWithoutTheDaemon) {
   EXPECT_FALSE(forwards_flow());
 }
 
+TEST_F(AgentProgramTest, DaemonCountsTheIdleTimeoutFromTheLastPacketInTheKernel) {
+  constexpr Duration kTimeout = 100s;
+  open_flow(kTimeout);
+  const auto count_flows_at = [this](MonotonicTime end_time) {
+    while (agent_->current_time < end_time) {
+      agent_->translator.handle_timeout(agent_->current_time += 10ms);
+    }
+    return agent_->fast_path->get_flows().get_flow_count();
+  };
+  std::this_thread::sleep_for(1s);  // The program reads the real clock.
+  const MonotonicTime packet_time = get_monotonic_time();
+  ASSERT_TRUE(forwards_reply(reply_));
+
+  EXPECT_EQ(count_flows_at(packet_time + kTimeout - 100ms), 1U);
+  EXPECT_EQ(count_flows_at(get_monotonic_time() + kTimeout + 1s), 0U);
+  EXPECT_FALSE(forwards_flow());
+}
+
 TEST_F(AgentProgramTest, WithdrawnLeaseStopsItsFlows) {
   open_flow();
   agent_->translator.withdraw_lease(reply_.lease_id, agent_->current_time);
