@@ -41,7 +41,11 @@ class Harness : private TranslatorSink {
       std::invoke(input_.PickValueInArray(kSteps), this);
     }
     translator_->remove_gateway(kGatewayId, current_time_);
-    translator_->handle_timeout(current_time_ + 1h);
+    // Expiry runs in slices, and the evaluation after the last one releases the blocks.
+    for (MonotonicTime time = current_time_ + 1h - 2s; time <= current_time_ + 1h;
+         time = translator_->get_next_deadline()) {
+      translator_->handle_timeout(time);
+    }
     BLOCKNAT_CHECK(translator_->get_counters().held_tuple_count == 0 &&
                    translator_->list_leases().empty());
   }

@@ -324,7 +324,9 @@ void Translator::handle_timeout(MonotonicTime current_time) {
     run_expiry_slice(state);
     expire_reservations(state);
   }
-  if (current_time >= state.buffer_deadline || (is_tick_due && state.pending_cost != 0)) {
+  const bool has_finished_tick =
+      is_tick_due && state.clock.get_tick() == state.expiry.processed_tick;
+  if (current_time >= state.buffer_deadline || (has_finished_tick && state.pending_cost != 0)) {
     process_buffers(state);
   }
   if (current_time >= std::min(state.evaluation_deadline, state.evaluation_resume_time)) {

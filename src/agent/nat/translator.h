@@ -70,6 +70,7 @@ class Translator : public TableObject {
   void set_borders_reachable(bool is_reachable, MonotonicTime current_time);
   /// Excludes `duration` from idle timeouts and holds. Call it first after a stall.
   void postpone_expiry(Duration duration);
+  /// Does a bounded slice of the work that is due. get_next_deadline says when to continue.
   void handle_timeout(MonotonicTime current_time);
   /// Constant time. Any non-const call can make it earlier.
   MonotonicTime get_next_deadline() const { return state_.get_next_deadline(); }
