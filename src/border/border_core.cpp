@@ -187,7 +187,8 @@ void BorderCore::update_condition(MonotonicTime current_time) {
          .announced_head =
              current_time - newest_head_time_ < kNewestHeadTimeout ? newest_head_ : Revision(),
          .has_disk_state = replica_.has_disk_state(),
-         .uptime = current_time - start_time_});
+         .uptime = current_time - start_time_,
+         .current_time = current_time});
     if (is_caught_up()) {
       outputs_.mirror_changes(get_state(), {.reloaded = true});
     }

@@ -134,6 +134,27 @@ TEST(BorderStartTest, OldDisksWaitWhileAControllerAnnouncesANewerHead) {
   EXPECT_TRUE(tier.is_forwarding_at_head(0));
 }
 
+TEST(BorderStartTest, DisksWaitForANewerPeerOnlyWhileItIsAlive) {
+  BorderTier tier(4);
+  tier.is_controller_up = false;
+  tier.log.fence_block(kBlock);
+  tier.restart_all_borders();
+  tier.borders[3].core.reset();
+  tier.run_for(200ms);
+  proto::GossipMessage message;
+  message.set_boot_id(99);
+  *message.mutable_applied_revision() = tier.log.make_update(0).head();
+  for (std::size_t index = 0; index < 3; ++index) {
+    message.set_recipient_boot_id(tier.borders[index].last_report.boot_id());
+    ASSERT_TRUE(tier.get_core(index).handle_gossip("border-3", message, tier.time));
+  }
+
+  tier.run_for(Peer::kTimeout - 50ms);
+  EXPECT_FALSE(tier.get_core(0).is_forwarding());
+  tier.run_for(200ms);
+  EXPECT_TRUE(tier.get_core(0).is_forwarding());
+}
+
 TEST(BorderStartTest, EmptyDiskNeverCountsInAColdStart) {
   BorderTier tier(3);
   tier.is_controller_up = false;
