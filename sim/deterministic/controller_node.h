@@ -15,6 +15,8 @@ class ControllerNode final : public Node, controller::ControllerOutput {
   /// These require a node that is alive.
   controller::ControllerCore& get_core() { return *core_; }
   StoreMember& get_member() { return *member_; }
+  /// Returns the newest revision that a disk fault has taken from this controller.
+  const Revision& get_erased_revision() const { return erased_revision_; }
 
   void back_up_disk() override { disk_.backup = disk_.current; }
   /// Sends the end of a session from `client` to this controller.
@@ -36,6 +38,7 @@ class ControllerNode final : public Node, controller::ControllerOutput {
 
   /// Starts as the empty log of a cluster that was just created.
   Disk<StoreDisk> disk_{{.log = MemberLog{}}, {.log = MemberLog{}}};
+  Revision erased_revision_;
   StoreClient client_;
   std::optional<controller::ControllerCore> core_;
   std::optional<StoreMember> member_;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "sim/deterministic/network.h"
+#include "state/revision.h"
 #include "store/cold_start.h"
 
 namespace blocknat::deterministic {
@@ -20,6 +21,9 @@ struct MemberLog {
 
   store::LogHead get_head() const {
     return entries.empty() ? store::LogHead{} : entries.back()->new_head;
+  }
+  Revision get_revision() const {
+    return {.epoch = get_head().epoch, .sequence = get_head().sequence};
   }
   store::LogPosition get_position() const { return {epoch, term, entries.size()}; }
 };

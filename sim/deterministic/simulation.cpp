@@ -81,15 +81,24 @@ MemberLog find_freshest_log(World& world) {
   return freshest_log;
 }
 
-/// Returns whether every controller disk that held a committed entry has been replaced.
-bool is_commit_erased(World& world) {
-  const store::LogHead head = find_freshest_log(world).get_head();
-  return std::ranges::any_of(world.raft_groups, [&](const auto& entry) {
-    // An entry that a seed only inherited is not committed until its epoch has appended one.
-    const store::LogHead group_head = entry.second.get_log().get_head();
-    return group_head.epoch == entry.first &&
-           std::tie(group_head.epoch, group_head.sequence) > std::tie(head.epoch, head.sequence);
+/// Counts the controllers from which disk faults took entries that no surviving log has.
+std::size_t count_erased_logs(World& world) {
+  const Revision surviving = find_freshest_log(world).get_revision();
+  return std::ranges::count_if(world.controllers, [&](const ControllerNode& node) {
+    return surviving.is_before(node.get_erased_revision());
   });
+}
+
+/// Returns whether disk faults have replaced every copy of a committed entry, which has at least
+/// two.
+bool is_commit_erased(World& world) {
+  const Revision surviving = find_freshest_log(world).get_revision();
+  return count_erased_logs(world) >= 2 &&
+         std::ranges::any_of(world.raft_groups, [&](const auto& entry) {
+           // An entry that a seed only inherited is not committed until its epoch has appended one.
+           const Revision committed = entry.second.get_log().get_revision();
+           return committed.epoch == entry.first && surviving.is_before(committed);
+         });
 }
 
 /// Returns whether enough of the borders that the freshest log names count toward a cold start
@@ -122,7 +131,10 @@ bool needs_override(World& world) {
 /// Does what `blocknat controller force-cold-start` does, which revokes every block.
 void force_cold_start(World& world) {
   world.count_event("forced cold starts");
-  world.lease_checker.accept_loss_after(find_freshest_log(world).get_head().sequence);
+  // A revealed commit was on a majority of the controllers (S2).
+  if (count_erased_logs(world) > world.controllers.size() / 2) {
+    world.lease_checker.accept_loss_after(find_freshest_log(world).get_head().sequence);
+  }
   for (const Node& host : world.hosts) {
     world.workload.exempt_host(host, Duration::max());
   }
