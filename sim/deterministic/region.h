@@ -23,9 +23,10 @@ class Region {
 
   const proto::ApplyRequest& get_manifest() const { return manifest_; }
   bool is_applied() const { return applied_version_ == version_; }
+  /// Submits the manifest until it is applied.
+  void record_change();
 
  private:
-  void record_change();
   void submit_manifest();
   void place_vm(proto::Vm& vm);
   void draw_floor(proto::Gateway& gateway);

@@ -134,6 +134,7 @@ void force_cold_start(World& world) {
   // A revealed commit was on a majority of the controllers (S2).
   if (count_erased_logs(world) > world.controllers.size() / 2) {
     world.lease_checker.accept_loss_after(find_freshest_log(world).get_head().sequence);
+    world.region.record_change();  // The operator applies the manifests again.
   }
   for (const Node& host : world.hosts) {
     world.workload.exempt_host(host, Duration::max());
