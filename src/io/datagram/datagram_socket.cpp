@@ -173,15 +173,17 @@ std::span<const Datagram> DatagramSocket::receive_datagrams() {
 }
 
 void DatagramSocket::update_backlog_timer(std::span<const mmsghdr> messages) {
-  const bool is_full_batch = messages.size() == options_.receive_batch_size;
+  // A full batch may have emptied the queue, and then no further read stops the timer.
+  const bool has_queued_datagram = messages.size() == options_.receive_batch_size &&
+                                   recv(get_descriptor(), nullptr, 0, MSG_PEEK) >= 0;
   for (const mmsghdr& message : messages) {
     timed_charge_ -= std::min(timed_charge_, message.msg_len + kMinDatagramCharge);
   }
-  if (is_full_batch && (!has_backlog() || timed_charge_ == 0)) {
+  if (has_queued_datagram && (!has_backlog() || timed_charge_ == 0)) {
     backlog_timer_.record_batch(false);
     timed_charge_ = query_queued_charge(get_descriptor());
   }
-  backlog_timer_.record_batch(is_full_batch);
+  backlog_timer_.record_batch(has_queued_datagram);
 }
 
 void DatagramSocket::split_message(mmsghdr& message) {

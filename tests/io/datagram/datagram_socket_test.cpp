@@ -63,6 +63,21 @@ TEST(DatagramSocketTest, DiscardsAQueueWhoseBacklogHasExpired) {
   EXPECT_EQ(receive_payloads(*receiver, 1), make_payloads({9}));
 }
 
+TEST(DatagramSocketTest, FullBatchThatEmptiesTheQueueIsNoBacklog) {
+  const auto sender = open_socket();
+  const auto receiver = open_socket();
+  const std::size_t batch_size = DatagramSocketOptions{}.receive_batch_size;
+  send_payloads(*sender, receiver->get_local_endpoint(),
+                make_payloads(std::vector<std::size_t>(batch_size, 8)));
+  ASSERT_EQ(receive_payloads(*receiver, batch_size).size(), batch_size);
+  EXPECT_FALSE(receiver->has_backlog());
+
+  std::this_thread::sleep_for(BacklogTimer::kMaxBacklogDuration + 1ms);
+
+  send_payloads(*sender, receiver->get_local_endpoint(), make_payloads({9}));
+  EXPECT_EQ(receive_payloads(*receiver, 1), make_payloads({9}));
+}
+
 TEST(DatagramSocketTest, KeepsAShortQueueThatIsNeverEmpty) {
   const auto sender = open_socket();
   const auto receiver = open_socket();
