@@ -98,3 +98,10 @@ while a controller announced a newer head. Simulated catch-up is faster than tha
 One old disk may now coincide with empty ones. In about 0.2% of the seeds, that erases a revealed commit from
 every controller. The cold start then waits, the simulation forces it, and all packet invariants must still hold.
 Recovering such an entry from a border was not built: a border keeps no VMs in its snapshot.
+
+A review found that this acceptance read only the product's logs, so a product fault that dropped a commit would have
+been excused. It now requires that injected disk faults took the entry from a majority of the controllers.
+
+Seed 46221 then revoked a healthy host: its controller was paused, and a partition swallowed the two liveness reports
+that named it. Such a report lists only the hosts heard since the previous one, so it is an event and not a level. The
+brake now holds until every running border has reported for 1 s without a gap.

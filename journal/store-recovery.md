@@ -85,3 +85,16 @@ such local clusters include that extra hop; a deployment does not have it.
 With 20 I/O operations a second, the seed's event loop was silent for 1.2 s while it synced its adoption.
 Its peers timed it out and were about 100 ms from proposing a new epoch, which on a slower disk would
 repeat forever. A seeding peer now gets 4 s.
+
+## Two controllers die, and one returns
+
+The survivor waited 1 s for the dead peer's timeout and 300 ms for an election. The seed then waited another 300 ms
+for the same absent peer. Runs on a loaded machine:
+
+| Change | Time without grants | Convergence in `controller-majority-loss` |
+| --- | --- | --- |
+| None | 2.1-2.7 s | 1.16 s |
+| A closed session forgets the peer; the survivor skips the second wait | 1.4-1.8 s | 1.11-1.39 s |
+| Instead of that skip, the wait counts from the peer's disappearance or the controller's start | 1.0-1.8 s, once 3.0 s | 0.76-0.91 s |
+
+The first attempt did nothing for the scenario, because there the restarted controller wins the tie and seeds.

@@ -19,7 +19,7 @@ from bench import simulator  # noqa: E402
 SCENARIO_DIRECTORY = simulator.SCENARIO_DIRECTORY / "ports"
 SCRAPE_INTERVAL_SECONDS = 1
 COLUMNS = ["case", "refused", "failed", "violations", "crawler/s", "peak leases", "utilization", "grants/s",
-           "grant p99", "waited", "set-up p99"]
+           "grant p99", "waited", "set-up p50 / p99 (ms)"]
 
 Document = simulator.Document
 Samples = dict[tuple[str, str], float]
@@ -125,7 +125,8 @@ def summarize_run(report: Document, metrics: Samples) -> list[str]:
         f"{grant_count / duration_seconds:.1f}",
         f"≤ {1000 * grant_p99_seconds:g} ms",
         f"{metrics['blocknat_agent_grant_waits_total', ''] / metrics['blocknat_agent_created_flows_total', '']:.4%}",
-        f"{max(counts['setup_us']['p99'] for counts in report['classes'].values()) / 1000:.1f} ms",
+        ", ".join(f"{name} {counts['setup_us']['p50'] / 1000:.1f} / {counts['setup_us']['p99'] / 1000:.1f}"
+                  for name, counts in report["classes"].items() if name in groups),
     ]
 
 
