@@ -9,7 +9,7 @@ That cost more than nftables SNAT plus VXLAN, the operator's alternative. The cu
 | Option | Verdict |
 | --- | --- |
 | One table that the daemon and the programs both allocate in | Not built. It puts atomic operations into the translator, whose speed decides the region's capacity. |
-| Ports delegated to a second allocator in the kernel | Not built. Holds, floors, limits and the flow log would exist twice, delegated ports break "refuse only when no port is free", and the daemon must still adopt each flow. Estimated from a profile, it would save a quarter of a new UDP flow's cost over the chosen design. |
+| Ports delegated to a second allocator in the kernel | Not built. Holds, floors, limits and the flow log would exist twice, delegated ports break "refuse only when no port is free", and the daemon must still adopt each flow. Estimated from a profile, it would save a quarter of a new UDP flow's cost over the chosen design. [Reserved ports](kernel-flow-opening.md) later got that gain with one allocator. |
 | **The kernel caches flows that the translator installs** | Chosen. One allocator, and a miss is always safe. |
 
 The cache is two memory-mapped arrays, so installing a flow is three cache-line writes and no system
@@ -20,7 +20,8 @@ and no later packet matches. The programs include the translator's own TCP state
 
 Classic tc filters outlive their process, so a killed border would keep forwarding on a stale map and
 "confirmed down" would need more than a kill. tcx links are owned by a descriptor and vanish with the
-process. The price is Linux 6.6; older kernels forward in user space.
+process. Before Linux 6.6, a classic filter calls the program through a program array, which the kernel
+clears when the process dies.
 
 ## What each step gained
 
@@ -49,6 +50,39 @@ interrupts, which are expensive in a virtual machine, and the first touch of a b
 hooks on the core that sends the packet, so the harness now does that and subtracts the generator. The
 ratios are better for blocknat that way; the table above shows what remains when a fixed per-packet cost
 is added to every system.
+
+The second harness ran the systems one after another and left out expiry. Its ranges reached 30% of the
+median. The third runs all systems at once and alternates every 20 ms, which resolves 3% on a loaded machine.
+It also measures the border without the bridge, and adds rows in which blocknat does worse: a TAP device and
+new connections at 1M flows. Two of its first results were artifacts of charging a daemon's time-driven work
+to its short turns: the border seemed dearer than routing, and the once-a-minute check of 450,000 flows
+tripled the full-ports cost.
+
+## Roofline of an established packet
+
+`perf` samples of the hypervisor path minus those of the generator alone, per request and reply, at 2,000 flows:
+
+| Part | Share |
+| --- | --- |
+| Redirect, transmission and a second pass through the receive path (by subtraction) | About 48% |
+| `bpf_skb_adjust_room`, with a reallocation because a packet socket leaves no headroom | About 18% |
+| The programs' loads of the bucket and the entry | 19% |
+| The rest of the programs, and their small helpers | 15% |
+
+Two thirds are in the kernel's own code, which any tc tunnel pays. The bucket's load stalls even half a
+millisecond after that line was written, so it is probably a nested page walk: memory-mapped BPF arrays have
+4 KiB pages. The two atomic operations have under 3% of the programs' samples.
+
+| Change, at 1,000 flows (median of three alternating rounds) | ns per packet | Kept |
+| --- | --- | --- |
+| Start | 1,814 | |
+| Checksums without helpers; an array in front of the border hash map | 1,724 | Yes |
+| Load the bucket before validating the packet (no gain at 1M flows) | 1,651 | Yes |
+| The inlined `jiffies` helper instead of the clock helper | 1,601 | Yes, as the key of a cached clock |
+| Instead of that, a 32 KiB cache of references per CPU | 1,566 | No: 3% slower at 1M flows, where the target is missed |
+
+Not built: `bpf_redirect_peer` toward the underlay, which works only where the uplink is a veth, as in the
+benchmark; and XDP for the border, which on veth copies each packet and cannot be judged without a NIC.
 
 ## Wrong guesses and traps
 
