@@ -13,7 +13,7 @@ ENTRY_COUNT = 50_000
 ROUND_COUNT = 3
 
 
-def time_sweep(table: pathlib.Path) -> float:
+def measure_sweep(table: pathlib.Path) -> float:
     initial_seconds = time.thread_time()
     table.read_bytes()
     return time.thread_time() - initial_seconds
@@ -37,7 +37,7 @@ def measure_expiry_seconds() -> float:
             generator.run_load("hypervisor", flow_count=ENTRY_COUNT)
             time.sleep(1.1)
             entry_count = int(testbed.run_shell("host-0", "cat /proc/sys/net/netfilter/nf_conntrack_count"))
-            seconds = time_sweep(table) - time_sweep(table)
+            seconds = measure_sweep(table) - measure_sweep(table)
             if entry_count > ENTRY_COUNT / 2:  # Otherwise the garbage collector ran first.
                 costs.append(seconds / entry_count)
         os.sched_setaffinity(0, allowed_cpus)

@@ -146,6 +146,10 @@ class Testbed:
             ip route add 203.0.113.1 via {host_address}""")
         self.run_shell("router", "ip route add 203.0.113.1 via 192.0.2.2")
 
+    def flush_conntrack_table(self) -> None:
+        if not self.daemon_ids:
+            self.run_shell("host-0", "conntrack --flush 2>&1")
+
     def get_encapsulation_size(self, end: PathEnd) -> int:
         return SYSTEMS[self.system] if end.is_tunneled else 0
 

@@ -69,6 +69,7 @@ class Benchmark:
         self.slice_count = slice_count
         # The lowest flow number that no load has used.
         self.next_flow = 0
+        self.has_background_flows = False
 
     def open_flows(self, flow_count: int, **options: float) -> None:
         first_flow = self.take_flow_numbers(flow_count)
@@ -89,7 +90,7 @@ class Benchmark:
                 system_round.run_slice(**options)
         return rounds
 
-    def time_packets(self, name: str, flow_count: int) -> Samples:
+    def measure_packets(self, name: str, flow_count: int) -> Samples:
         self.open_flows(flow_count, record=True)
         for _ in range(self.round_count):
             rounds = (self.run_round(path, flow_count=flow_count, seconds=SLICE_SECONDS)
@@ -102,11 +103,17 @@ class Benchmark:
                 yield f"{name}: failures", border.generator.system, sum(
                     result.started - result.completed for result in hypervisor.results + border.results)
 
-    def time_connections(self, name: str, flows_per_slice: int = CONNECTIONS_PER_SLICE, counts_expiry: bool = True, /,
+    def measure_openings(self, name: str, flows_per_slice: int = CONNECTIONS_PER_SLICE, counts_expiry: bool = True, /,
                          **options: float) -> Samples:
         touch_free_memory()
         initial_seconds = {generator: generator.read_daemon_seconds("hypervisor") for generator in self.generators}
-        rounds = [self.run_round("hypervisor", flows_per_slice, **options) for _ in range(self.round_count)]
+        rounds = []
+        for _ in range(self.round_count):
+            if not self.has_background_flows:
+                # With its short timeouts, blocknat also holds the tuples of about one round.
+                for generator in self.generators:
+                    generator.testbed.flush_conntrack_table()
+            rounds.append(self.run_round("hypervisor", flows_per_slice, **options))
         time.sleep(EXPIRY_WAIT_SECONDS if counts_expiry else 0)
         for generator, system_rounds in zip(self.generators, zip(*rounds)):
             # The agent adopts and expires flows between its slices and after them.
@@ -122,25 +129,27 @@ class Benchmark:
 
     def measure_connections(self, suffix: str = "") -> Samples:
         self.open_flows(20_000)
-        yield from self.time_connections("UDP connection" + suffix)
-        yield from self.time_connections("TCP connection" + suffix, tcp=True)
+        yield from self.measure_openings("UDP connection" + suffix)
+        yield from self.measure_openings("TCP connection" + suffix, tcp=True)
 
     def measure_new_destinations(self) -> Samples:
         for name, is_tcp in (("UDP", False), ("TCP", True)):
-            yield from self.time_connections(f"{name} connection, new destination", tcp=is_tcp,
+            yield from self.measure_openings(f"{name} connection, new destination", tcp=is_tcp,
                                              destination_count=DISTINCT_DESTINATIONS)
 
     def measure_connections_at_million(self) -> Samples:
+        self.has_background_flows = True
         self.open_flows(1_000_000, tcp=True, stay_open=True)
-        yield from self.time_connections("UDP connection, 1M flows")
-        yield from self.time_connections("TCP connection, 1M flows", tcp=True)
+        yield from self.measure_openings("UDP connection, 1M flows")
+        yield from self.measure_openings("TCP connection, 1M flows", tcp=True)
 
     def measure_full_ports(self) -> Samples:
         """Fills the ports toward each of 8 destinations from 88% to 92%: one alone is over too soon to time."""
         one_percent = 8 * PORTS_PER_ADDRESS // 100
+        self.has_background_flows = True
         self.open_flows(88 * one_percent, destination_count=8)
         flows_per_slice = 4 * one_percent // (self.round_count * self.slice_count)
-        yield from self.time_connections("UDP connection, ports 90% full", flows_per_slice, False, destination_count=8)
+        yield from self.measure_openings("UDP connection, ports 90% full", flows_per_slice, False, destination_count=8)
 
     def measure_latency(self) -> Samples:
         """One exchange at a time, each on a new flow. The daemons sleep on other CPUs."""
@@ -189,14 +198,14 @@ class Benchmark:
 
 
 WORKLOADS: dict[str, tuple[Settings, Callable[[Benchmark], Samples]]] = {
-    "packets": (Settings(), lambda benchmark: benchmark.time_packets("packet, 1,000 flows", 1000)),
-    "packets-1m": (Settings(LARGE_CAPACITY), lambda benchmark: benchmark.time_packets("packet, 1M flows", 1_000_000)),
+    "packets": (Settings(), lambda benchmark: benchmark.measure_packets("packet, 1,000 flows", 1000)),
+    "packets-1m": (Settings(LARGE_CAPACITY), lambda benchmark: benchmark.measure_packets("packet, 1M flows", 1_000_000)),
     "connections": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_connections),
     "connections-1m": (Settings(LARGE_CAPACITY, SHORT_TIMEOUTS), Benchmark.measure_connections_at_million),
     "new-destinations": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_new_destinations),
     # The VM gets the whole address, as the peer's does. By default blocknat keeps a seventh for other VMs.
     "full-ports": (Settings(LARGE_CAPACITY, f"min_ports_per_vm: {PORTS_PER_ADDRESS}"), Benchmark.measure_full_ports),
-    "packets-tap": (Settings(has_tap_device=True), lambda benchmark: benchmark.time_packets("packet, TAP", 1000)),
+    "packets-tap": (Settings(has_tap_device=True), lambda benchmark: benchmark.measure_packets("packet, TAP", 1000)),
     "connections-tap": (Settings(gateway_fields=SHORT_TIMEOUTS, has_tap_device=True),
                         lambda benchmark: benchmark.measure_connections(", TAP")),
     "latency": (Settings(), Benchmark.measure_latency),

@@ -18,6 +18,10 @@ namespace blocknat::fastpath {
 /// The daemon is woken after this many openings. Otherwise it finds them at its next poll.
 inline constexpr uint32_t kOpeningBatchSize = 512;
 
+inline void wake_daemon() {
+  send_closure_upcall(/*entry_index=*/0, BPF_RB_FORCE_WAKEUP);
+}
+
 /// Returns 1 or 0. The verifier would follow each combination of branches in the loops below.
 inline uint64_t is_above_without_branch(uint32_t value, uint32_t limit) {
   return make_opaque(uint64_t{limit} - value) >> 63U;
@@ -167,7 +171,7 @@ inline bool open_flow(const __sk_buff& buffer, const AgentSettings& settings, Fl
   const bool should_wake = queue->write_count - queue->read_count == kOpeningBatchSize;
   release_lock(queue->lock, 0);
   if (is_opened && should_wake) {
-    send_closure_upcall(kExclusionIndex, BPF_RB_FORCE_WAKEUP);
+    wake_daemon();
   }
   return is_opened;
 }
