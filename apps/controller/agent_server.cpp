@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <thread>
 
@@ -24,10 +25,6 @@ constexpr Duration kUnpausedPeriod = 10ms;
 /// An agent reports at least once a second.
 constexpr Duration kIdleTimeout = 10s;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{64} << 10;
-
-bool is_awaited(const AgentEvent& event) {
-  return event.report && (is_urgent(*event.report) || !event.report->query_results().empty());
-}
 
 /// Keeps the parts of `replaced` that the next report does not repeat.
 void carry_over_fields(proto::AgentReport& replaced, proto::AgentReport& report) {
@@ -55,6 +52,7 @@ class AgentServer::Shard {
                                            .reuse_port = true};
     const SessionHandlers handlers{.on_message = std::bind_front(&Shard::handle_message, this),
                                    .on_close = [this](Session& session, std::string_view) {
+                                     config_digests_.erase(session.get_id());
                                      server_.push_event({.session_id = get_session_id(session)});
                                    }};
     BLOCKNAT_ASSIGN_OR_RETURN(listener, SessionListener::listen(loop_, tls, options, handlers));
@@ -117,7 +115,13 @@ class AgentServer::Shard {
     AgentEvent event{.session_id = get_session_id(session), .host_name = peer.name};
     if (peer.role == Role::Agent &&
         event.report.emplace().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      if (is_awaited(event)) {
+      const proto::AgentReport& report = *event.report;
+      const bool acknowledges_config =
+          std::exchange(config_digests_[session.get_id()], report.config_digest()) !=
+          report.config_digest();
+      event.is_awaited =
+          acknowledges_config || is_urgent(report) || !report.query_results().empty();
+      if (event.is_awaited) {
         suspend_pauses();
       }
       server_.push_event(std::move(event));
@@ -130,6 +134,8 @@ class AgentServer::Shard {
 
   AgentServer& server_;
   std::size_t index_;
+  /// The last one that each session reported.
+  boost::unordered_flat_map<std::uint64_t, std::uint64_t> config_digests_;
   std::mutex pause_mutex_;
   std::condition_variable pause_condition_;
   MonotonicTime unpaused_until_;
@@ -170,7 +176,7 @@ void AgentServer::flush_updates() {
 }
 
 void AgentServer::push_event(AgentEvent event) {
-  const bool is_event_awaited = is_awaited(event);
+  const bool is_event_awaited = event.is_awaited;
   const std::scoped_lock lock(mutex_);
   const auto [entry, inserted] = events_.try_emplace(event.session_id);
   if (inserted) {

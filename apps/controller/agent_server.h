@@ -18,6 +18,8 @@ struct AgentEvent {
   SessionId session_id = 0;
   std::string host_name;
   std::optional<proto::AgentReport> report;
+  /// A packet or an API client may be waiting for it.
+  bool is_awaited = false;
 };
 
 /// Serves agent sessions on its own threads, so that their TLS and system calls never delay the

@@ -216,9 +216,12 @@ void AgentPublisher::send_update(SessionId session_id, Session& session,
   session.needs_answer = false;
   session.unanswered_time.reset();
   update_.Clear();
-  update_.set_report_spacing_ms(
-      std::min(state_.get_resources().get_hosts().size() / kHostsPerSpacingMillisecond,
-               kMaxReportSpacingMs));
+  // A loading controller discards requests, so they must be repeated soon.
+  if (status_.is_ready) {
+    update_.set_report_spacing_ms(
+        std::min(state_.get_resources().get_hosts().size() / kHostsPerSpacingMillisecond,
+                 kMaxReportSpacingMs));
+  }
   update_.set_leader_unreachable(status_.is_leader_unreachable);
   *update_.mutable_revision() = to_proto(state_.get_revision());
   update_.mutable_queries()->Add(session.queries.begin(), session.queries.end());
