@@ -29,6 +29,11 @@ The price of having no index is that a socket cannot find its own held tuple. A 
 therefore keeps its full entry for 2 s, and for the whole hold while the host has at most 1,024
 holds. A later reconnect takes a new port.
 
+A hold has since shrunk from 12 to 10 bytes, by a 24-bit destination index and a window whose center and
+radius share 16 bits. That saved 2.3 bytes per held tuple: 22.3 with 10,000 destinations, and 29.1 with a
+million. Reaching 24 there would need both an 8-byte hold with an escape for large values and a 24-byte
+destination that straddles cache lines (calculated: 23.6). Neither was built.
+
 ## Timers
 
 A timer wheel needs either links in the flow (8 bytes, and a miss on each neighbour) or stale entries

@@ -42,7 +42,7 @@ side would otherwise compete for the same CPUs.
 - Default pinning had no effect at first, because the option parser initialized its flag to false. The curves in
   docs/performance.md were measured in that state. A test now checks the workers' affinity.
 - A pinned peak run on a machine with other work collapsed and did not recover. Some of its broken flows were reset by the
-  NAT while the VM was waiting for the server's FIN, at an age of about 80 s. The cause was not diagnosed; the likely one
-  is that the flow had closed or reached its transitory timeout in the NAT while packets were being lost.
+  NAT while the VM was waiting for the server's FIN, at an age of about 80 s. [tcp-under-loss.md](tcp-under-loss.md)
+  reproduces that as the documented transitory timeout after both FINs.
 - One overloaded, unpinned run with a process per host reported one violation. Its report was not kept, so the kind is
   unknown. The other overloaded runs reported only broken flows.
