@@ -10,9 +10,9 @@ SharingContext Pool::get_context(HostId host_id) const {
         excess_counts.push_back(share.get_excess_blocks());
       }
     }
-    fair_excess = compute_fair_excess(status, std::move(excess_counts));
+    fair_excess.emplace(compute_fair_excess(status, std::move(excess_counts)));
   }
-  return {status, get_share(host_id), fair_excess};
+  return {status, get_share(host_id), fair_excess.value_or(std::nullopt)};
 }
 
 void count_blocks(PoolStatus& pool, HostShare& share, BlockState state, int delta) {

@@ -16,8 +16,8 @@ struct Pool {
   /// The addresses from which blocks may be granted.
   std::vector<Ipv4Address> addresses;
   boost::unordered_flat_map<HostId, HostShare> shares;
-  /// Caches compute_fair_excess until `shares` changes.
-  mutable std::optional<std::uint32_t> fair_excess;
+  /// Caches compute_fair_excess, an empty result included, until `shares` changes.
+  mutable std::optional<std::optional<std::uint32_t>> fair_excess;
 
   HostShare get_share(HostId host_id) const {
     const auto iterator = shares.find(host_id);

@@ -59,6 +59,10 @@ std::uint64_t LogReplica::get_shared_sequence(const Revision& revision) const {
 }
 
 void LogReplica::stage_record(const proto::LogRecord& record, StateChanges& changes) {
+  undo_record_.reset();
+  if (!has_staged_records_ && record.has_takeover()) {
+    *undo_record_.emplace().mutable_takeover() = head_state_.get_leader();
+  }
   has_staged_records_ = true;
   const Status status = head_state_.apply_record(record, &changes);
   BLOCKNAT_CHECK(status.has_value(), "planned an invalid record: {}", status.error().message);
@@ -72,7 +76,10 @@ void LogReplica::commit_staged_records(std::string bytes, DecodedEntry entry,
 }
 
 void LogReplica::discard_staged_records() {
-  if (has_staged_records_) {
+  if (has_staged_records_ && undo_record_) {
+    has_staged_records_ = false;
+    BLOCKNAT_CHECK(head_state_.apply_record(*undo_record_, nullptr).has_value());
+  } else if (has_staged_records_) {
     rebuild_head_state();
   }
 }

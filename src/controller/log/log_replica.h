@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -79,6 +80,8 @@ class LogReplica {
   ClusterState head_state_;
   ClusterState revealed_state_;
   bool has_staged_records_ = false;
+  /// Reverts the only staged record, if that is a takeover.
+  std::optional<proto::LogRecord> undo_record_;
   std::deque<RetainedEntry> entries_;
   std::size_t retained_bytes_ = 0;
   /// Consecutive revisions that end with the committed one.

@@ -10,6 +10,7 @@ constexpr Duration kRelayInterval = 500ms;
 bool HostDirectory::claim_relay(const proto::HostHeartbeat& heartbeat, MonotonicTime current_time) {
   HostRecord& record = records_[HostId(heartbeat.host_id())];
   if (record.relay_time && current_time - *record.relay_time < kRelayInterval &&
+      heartbeat.applied_revision().epoch() == record.applied_revision.epoch &&
       heartbeat.config_digest() == record.config_digest && heartbeat.statistics().empty()) {
     return false;
   }
