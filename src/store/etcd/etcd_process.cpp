@@ -100,7 +100,7 @@ Result<ChildProcess> start_etcd(const StoreOptions& options, const fs::path& mem
       // The check refuses changes for 5 s after peers connect. RecoveryCore makes that decision.
       "--strict-reconfig-check=false",
       // A cold start replays the entries since the last snapshot.
-      "--snapshot-count=1000",
+      "--snapshot-count=100",
       "--max-snapshots=3",
       // Each database commit costs two fsyncs. Durability comes from the write-ahead log.
       "--backend-batch-interval=1s",
