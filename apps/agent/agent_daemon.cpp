@@ -40,6 +40,9 @@ void AgentDaemon::follow_core() {
   if (fast_path_driver_) {
     fast_path_driver_->follow_core();
   }
+  if (const fastpath::AgentFastPath* fast_path = fast_path_loader_.get_fast_path()) {
+    fast_path_loader_.reserve_flows(fast_path->get_flows().get_entry_count());
+  }
   core_timer_.set_deadline(core_->get_next_deadline());
 }
 
@@ -71,6 +74,8 @@ Result<std::unique_ptr<AgentDaemon>> AgentDaemon::start(
   if (inherited_state == nullptr) {
     BLOCKNAT_RETURN_IF_ERROR(daemon->fast_path_loader_.load());
   } else {
+    daemon->fast_path_loader_.reserve_flows(
+        daemon->core_->get_hosts().front()->get_translator().get_counters().live_flow_count);
     daemon->fast_path_loader_.load_in_background();
   }
   const MonitoredComponents components{*daemon->core_,    *daemon->tunnel_socket_,

@@ -100,7 +100,7 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   if (!configuration.link && configuration.credentials.size() == 1) {
     configuration.fast_path_mode = options.fast_path_mode;
     configuration.fast_path = {configuration.underlay, tunnel_mtu, options.translator.vm_mtu,
-                               options.fast_path.flow_capacity};
+                               options.fast_path_flows};
   } else if (options.fast_path_mode == fastpath::Mode::On) {
     return make_error("--fast-path on excludes --link and repeated --credentials");
   }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/nat/types/config.h"
-#include "fastpath/agent/agent_fast_path.h"
+#include "apps/agent/fast_path_loader.h"
 #include "fastpath/mode.h"
 #include "io/daemon/daemon.h"
 
@@ -24,7 +24,7 @@ struct AgentOptions {
   std::filesystem::path flow_log_path;
   nat::TranslatorOptions translator;
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
-  fastpath::AgentFastPathOptions fast_path;
+  std::uint32_t fast_path_flows = FastPathLoader::kAutomaticCapacity;
   /// Threads that send packets. They raise the peak rate of the user-space path, at the cost of
   /// more CPU per packet, and do nothing for the fast path; hence 0. Set 2 on a host without the
   /// fast path whose agent saturates a core. See journal/agent-device-path.md.

@@ -69,9 +69,12 @@ class AgentCluster(Testbed):
         text = pathlib.Path(f"/proc/{self.process_id}/smaps_rollup").read_text()
         return sum(map(int, re.findall(r"Private_\w+: +(\d+)", text))) * 1024 / 1e6
 
-    def count_live_flows(self) -> float:
+    def read_metric(self, name: str) -> float:
         text = self.run_shell("host-0", f"curl -sS --noproxy '*' {self.metrics_endpoint}/metrics")
-        return float(re.findall(r"^blocknat_agent_live_flows (\S+)", text, re.MULTILINE)[0])
+        return float(re.findall(rf"^{re.escape(name)} (\S+)", text, re.MULTILINE)[0])
+
+    def count_live_flows(self) -> float:
+        return self.read_metric("blocknat_agent_live_flows")
 
     def list_pauses(self) -> list[int]:
         return [int(value) for value in re.findall(r"pause_ms=(\d+)", self.log_path.read_text())]
@@ -85,15 +88,15 @@ class AgentCluster(Testbed):
                 raise TimeoutError(f"no handover within 60 s:\n{self.log_path.read_text()}")
             time.sleep(0.5)
 
-    def run_iperf(self, vm_index: int, options: str) -> float:
-        """Returns the payload bits per second that arrived."""
+    def run_iperf(self, vm_index: int, options: str) -> dict[str, float]:
+        """Returns the receiver's totals."""
         port = next(self.iperf_ports)
         self.run_shell("internet", f"""iperf3 -1sDB {SERVER_ADDRESS} -p {port}
             timeout 10 sh -c 'until ss -Hltn sport = {port} | grep -q .; do sleep 0.01; done'""")
         result = json.loads(self.run_shell(f"vm-{vm_index}", f"iperf3 -Jc {SERVER_ADDRESS} -p {port} -t 2 {options}"))
         if "error" in result:
             raise RuntimeError(f"iperf3 {options}: {result['error']}")
-        return float(result["end"]["sum_received"]["bits_per_second"])
+        return dict(result["end"]["sum_received"])
 
 
 @contextlib.contextmanager
@@ -135,6 +138,20 @@ def measure_handover(repeat_count: int) -> None:
                   f"pause_ms={cluster.list_pauses()}")
 
 
+def measure_table_growth(repeat_count: int) -> None:
+    """Opens enough flows for the first step of growth, beside a UDP download of 20,000 packets/s."""
+    for _ in range(repeat_count):
+        with open_cluster(20, "--fast-path=on") as cluster, concurrent.futures.ThreadPoolExecutor(1) as executor:
+            cluster.open_flows(20)
+            download = executor.submit(cluster.run_iperf, 1, "-Ru -b10240k -l64 -w4M -t4")
+            time.sleep(1)
+            cluster.run_shell("vm-0", CREATE_FLOWS.format(flow_count=7000))
+            result = download.result()
+            assert "flow table grows" in cluster.log_path.read_text()
+            user_space_count = cluster.read_metric('blocknat_agent_packets_total{direction="inbound"}')
+            print(f"growth user_space_ms={user_space_count / 20:.0f} lost={result['lost_packets']}/{result['packets']}")
+
+
 def measure_device_path(repeat_count: int) -> None:
     vm_count = 4
     workloads = [("tcp_up_gbit", 1, "", 1e9), ("tcp_down_gbit", 1, "-R", 1e9),
@@ -149,10 +166,10 @@ def measure_device_path(repeat_count: int) -> None:
             for name, stream_count, options, unit in workloads:
                 if "--omit" in options:
                     cluster.run_shell("router", DELAY_FLOODS)
-                rates = executor.map(cluster.run_iperf, range(stream_count), itertools.repeat(options))
+                results = executor.map(cluster.run_iperf, range(stream_count), itertools.repeat(options))
                 time.sleep(1 if "--omit" in options else 0)
                 start_seconds, start_time = cluster.read_cpu_seconds(), time.monotonic()
-                rate = sum(rates) / unit
+                rate = sum(result["bits_per_second"] for result in results) / unit
                 core_count = (cluster.read_cpu_seconds() - start_seconds) / (time.monotonic() - start_time)
                 samples.setdefault(f"{prefix} workers={worker_count} {name}", []).append(f"{rate:.1f}/{core_count:.1f}")
     for label, values in samples.items():
@@ -160,7 +177,8 @@ def measure_device_path(repeat_count: int) -> None:
 
 
 def main() -> None:
-    measurements = {"idle": measure_idle_cost, "handover": measure_handover, "devices": measure_device_path}
+    measurements = {"idle": measure_idle_cost, "handover": measure_handover, "devices": measure_device_path,
+                    "growth": measure_table_growth}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", choices=measurements, action="append", help="run this measurement (default: all)")
     parser.add_argument("--repeats", type=int, default=3)

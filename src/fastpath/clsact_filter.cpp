@@ -14,6 +14,8 @@ alignas(8) constexpr std::uint8_t kObjectFile[] = {
 #include "dispatch_program.o.inc"
 };
 
+constexpr const char* kDispatcherName = "blocknat_dispatch";
+
 /// One priority has one kind of filter, so this is a value that other programs are unlikely to use.
 /// It precedes the filters that got an automatic priority.
 constexpr std::uint32_t kPriority = 0x62;
@@ -35,12 +37,18 @@ struct FilterRequest {
   bpf_tc_opts options{};
 };
 
-/// An agent and a border may share an interface, so each program name has its own handle.
-std::uint32_t compute_handle(int program_descriptor) {
+bpf_prog_info query_program(int program_descriptor) {
   bpf_prog_info info{};
   std::uint32_t size = sizeof info;
   bpf_obj_get_info_by_fd(program_descriptor, &info, &size);
-  return static_cast<std::uint32_t>(hash_bytes(std::string_view(info.name))) | 1U;
+  return info;
+}
+
+/// An agent and a border may share an interface, so each program name has its own handle.
+std::uint32_t compute_handle(int program_descriptor) {
+  return static_cast<std::uint32_t>(
+             hash_bytes(std::string_view(query_program(program_descriptor).name))) |
+         1U;
 }
 
 }  // namespace
@@ -60,8 +68,14 @@ Result<std::unique_ptr<ClsactFilter>> ClsactFilter::attach(int program_descripto
 }
 
 ClsactFilter::~ClsactFilter() {
-  const FilterRequest request(interface_index_, hook_, handle_);
-  bpf_tc_detach(&request.hook, &request.options);
+  // A successor may have replaced the filter.
+  FilterRequest query(interface_index_, hook_, handle_);
+  if (bpf_tc_query(&query.hook, &query.options) == 0 &&
+      query.options.prog_id ==
+          query_program(dispatcher_.get_program_descriptor(kDispatcherName)).id) {
+    const FilterRequest request(interface_index_, hook_, handle_);
+    bpf_tc_detach(&request.hook, &request.options);
+  }
 }
 
 Status ClsactFilter::ensure_attached() const {
@@ -71,7 +85,7 @@ Status ClsactFilter::ensure_attached() const {
 
 Status ClsactFilter::replace_filter() const {
   FilterRequest request(interface_index_, hook_, handle_);
-  request.options.prog_fd = dispatcher_.get_program_descriptor("blocknat_dispatch");
+  request.options.prog_fd = dispatcher_.get_program_descriptor(kDispatcherName);
   request.options.flags = BPF_TC_F_REPLACE;
   if ((bpf_tc_hook_create(&request.hook) != 0 && errno != EEXIST) ||
       bpf_tc_attach(&request.hook, &request.options) != 0) {

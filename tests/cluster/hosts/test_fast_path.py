@@ -116,6 +116,27 @@ def test_kernel_opens_connections_on_reserved_ports(start_cluster):
     assert_bulk_transfer_is_intact(pairs[-1])
 
 
+def test_flow_table_grows_and_keeps_its_flows(start_cluster):
+    cluster = start_cluster()
+    move_vm_to_bridge(cluster)
+    cluster.run_cli("apply", "--wait", "-f", "-", input=REGION.replace("udp_timeout: 4s", "udp_timeout: 600s"))
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
+    flow = UdpFlow(cluster)
+    ports = range(10_000, 19_000)  # The first table has 8,192 entries.
+
+    def are_all_flows_in_kernel():
+        for port in ports:
+            flow.client.sendto(b"", (SERVER_ADDRESS, port))
+        return cluster.get_metric("host-0", "blocknat_fast_path_flows") >= len(ports)
+
+    wait_until(are_all_flows_in_kernel, timeout=50)
+
+    assert_bulk_transfer_is_intact(pair)
+    assert flow.count_open_directions() == 2
+    cluster.run_cli("dev", "pause", "controller-0", "host-0")
+    assert flow.count_open_directions() == 2
+
+
 def test_bridge_port_sends_each_packet_once(start_cluster):
     cluster = start_cluster()
     move_vm_to_bridge(cluster)
