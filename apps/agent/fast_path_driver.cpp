@@ -9,6 +9,8 @@ static_assert(kSelectedBorderCount == fastpath::kBorderRouteCount);
 
 /// Borders in use are probed at the first poll after each BorderMonitor::kTrafficProbeInterval.
 constexpr Duration kPollInterval = BorderMonitor::kTrafficProbeInterval;
+/// After this long without a packet, polls only accompany other events, such as the heartbeat.
+constexpr Duration kIdleDelay = 3s;
 
 }  // namespace
 
@@ -33,8 +35,20 @@ void FastPathDriver::follow_core() {
         host_id_, borders.list_addresses(),
         std::span(selection.endpoints).first(selection.is_empty ? 0 : kSelectedBorderCount));
   }
-  if (fast_path_.get_flows().get_entry_count() != 0 && !std::exchange(is_polling_, true)) {
-    poll_timer_.set_timeout(kPollInterval);
+  if (!is_polling_ && fast_path_.get_flows().get_entry_count() != 0) {
+    schedule_poll();
+  }
+}
+
+void FastPathDriver::schedule_poll() {
+  const fastpath::KernelFlowTable& flows = fast_path_.get_flows();
+  // The kernel can open a flow on an offered port without waking the daemon.
+  const bool is_active = flows.get_entry_count() != flows.get_flow_count() ||
+                         last_poll_time_ < last_traffic_time_ + kIdleDelay;
+  const MonotonicTime deadline = last_poll_time_ + kPollInterval;
+  if (is_active || get_monotonic_time() >= deadline) {
+    is_polling_ = true;
+    poll_timer_.set_deadline(deadline);
   }
 }
 
@@ -69,10 +83,12 @@ void FastPathDriver::forward_packets(std::span<const fastpath::VmFrame> frames,
 
 void FastPathDriver::poll_counters() {
   is_polling_ = false;
+  last_poll_time_ = get_monotonic_time();
   const fastpath::Counters counters = fast_path_.get_object().read_counters();
   const std::uint64_t packet_count = counters.outbound.packets + counters.inbound.packets;
   if (std::exchange(packet_count_, packet_count) != packet_count) {
-    core_.handle_offloaded_traffic(0, get_monotonic_time());
+    last_traffic_time_ = last_poll_time_;
+    core_.handle_offloaded_traffic(0, last_poll_time_);
   }
   receive_upcalls();
 }

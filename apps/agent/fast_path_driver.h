@@ -23,6 +23,7 @@ class FastPathDriver {
 
  private:
   void forward_packets(std::span<const fastpath::VmFrame> frames, MonotonicTime current_time);
+  void schedule_poll();
   void poll_counters();
 
   AgentCore& core_;
@@ -34,6 +35,8 @@ class FastPathDriver {
   bool is_discarding_ = false;
   Timer poll_timer_;
   bool is_polling_ = false;
+  MonotonicTime last_poll_time_;
+  MonotonicTime last_traffic_time_;
   std::uint64_t packet_count_ = 0;
   std::uint64_t border_generation_ = 0;
   HostId host_id_;

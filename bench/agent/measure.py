@@ -118,7 +118,8 @@ def measure_idle_cost(repeat_count: int) -> None:
             time.sleep(interval_seconds)
             for flow_count, _ in itertools.product((0, 1), range(repeat_count)):
                 if cluster.count_live_flows() < flow_count:
-                    cluster.open_flows(flow_count)
+                    cluster.run_shell("vm-0", f"bash -c 'echo >/dev/udp/{SERVER_ADDRESS}/9'")
+                    time.sleep(2 * interval_seconds)
                 start_seconds = cluster.read_cpu_seconds()
                 time.sleep(interval_seconds)
                 share = (cluster.read_cpu_seconds() - start_seconds) / interval_seconds
