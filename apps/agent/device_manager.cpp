@@ -163,10 +163,14 @@ void DeviceManager::queue_packet(VmId vm_id, std::span<const std::uint8_t> packe
 void DeviceManager::flush_packets() {
   for (Device* device : devices_with_packets_) {
     EthernetPort& port = *device->interface.port;
-    // The header is copied, so that queued packets never reach a station that replaces the VM.
-    workers_.send_packets(device->vm.attachment_id(), device->send_queue,
-                          std::bind_front(write_frames, port.get_descriptor(),
-                                          port.get_gateway().get_outgoing_header()));
+    if (port.has_segment_size_lookup()) {
+      port.send_packets(device->send_queue);
+    } else {
+      // The header is copied, so that queued packets never reach a station that replaces the VM.
+      workers_.send_packets(device->vm.attachment_id(), device->send_queue,
+                            std::bind_front(write_frames, port.get_descriptor(),
+                                            port.get_gateway().get_outgoing_header()));
+    }
     device->send_queue.clear();
   }
   devices_with_packets_.clear();

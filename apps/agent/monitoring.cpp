@@ -112,7 +112,7 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   add_drops("send_error", components.tunnel.get_counters().send_error_count +
                               components.send_workers.get_error_count());
   const DeviceCounters devices = components.devices.get_counters();
-  add_drops("overload", components.tunnel.get_counters().expired_count + devices.expired_count);
+  add_drops("overload", components.tunnel.get_counters().expired_count);
   add_drops("malformed_offload", devices.malformed_count);
   add_drops("interface_closed", devices.send_error_count);
   metrics.add_counter("blocknat_agent_flow_log_dropped_events_total",

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "apps/border/default_route.h"
-#include "io/device/interfaces.h"
 #include "io/device/netlink.h"
 #include "io/device/tun_port.h"
 
 namespace blocknat::border {
 namespace {
 
+/// The default of 500 packets overflows while a worker waits a few milliseconds for a core.
+constexpr int kQueueLength = DevicePort::kMaxQueueLength;
 constexpr std::size_t kSendArenaSize = std::size_t{256} << 10U;
 
 class TunUplink final : public Uplink {
@@ -47,7 +48,6 @@ class TunUplink final : public Uplink {
 
   bool receive_packets(Forwarder& forwarder, MonotonicTime current_time) override {
     packets_.clear();
-    const std::uint64_t previous_expired_count = port_->get_counters().expired_count;
     for (const std::span<std::uint8_t> packet : port_->receive_packets()) {
       if (BfdResponder::is_addressee(packet)) [[unlikely]] {
         bfd_responder_.handle_packet(packet, current_time, *this);
@@ -55,8 +55,7 @@ class TunUplink final : public Uplink {
         packets_.push_back(packet);
       }
     }
-    forwarder.get_counters().count_drop(
-        DropReason::Stall, port_->get_counters().expired_count - previous_expired_count);
+    forwarder.get_counters().count_drop(DropReason::Stall, port_->take_expired_count());
     is_deleted_.store(port_->is_deleted(), std::memory_order_relaxed);
     forwarder.handle_uplink_packets(packets_, current_time);
     return !packets_.empty();
@@ -84,7 +83,7 @@ Status configure_device(const std::string& name) {
   const FileDescriptor control(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_qlen = kTunQueueLength;
+  request.ifr_qlen = kQueueLength;
   if (ioctl(control.get(), SIOCSIFTXQLEN, &request) != 0) {
     return make_system_error("cannot configure TUN device {}", name);
   }

@@ -1,14 +1,13 @@
 #include "io/device/device_port.h"
 
 #include <linux/if_packet.h>
-#include <sys/stat.h>
+#include <poll.h>
 #include <sys/uio.h>
 
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cerrno>
 
-#include "io/device/interfaces.h"
 #include "io/socket.h"
 #include "packet/headers.h"
 
@@ -21,11 +20,6 @@ constexpr std::size_t kMaxFrameSize = 65536 + 64;
 constexpr std::size_t kSpacePerFrame = kMaxFrameSize + kMaxExpandedSize;
 /// Four large packets and their segments. They share one wake-up, and fill the tunnel's messages.
 constexpr std::size_t kBatchByteLimit = 512 << 10;
-constexpr std::size_t kMaxDiscardCount = 1 << 16;
-/// The capacity of a receive queue. The kernel doubles a socket's buffer size.
-constexpr std::size_t kMaxQueueCharge = std::size_t{2} * kPacketSocketBufferSize;
-/// A lower bound of what a socket is charged for a frame beyond its size.
-constexpr std::size_t kMinSocketFrameCharge = 256;
 
 /// Copying a small frame costs less than the kernel's handling of several buffers.
 ssize_t write_frame(int descriptor, std::span<const iovec> buffers) {
@@ -68,29 +62,19 @@ std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_hea
   return error_count;
 }
 
-DevicePort::DevicePort(FileDescriptor descriptor)
-    : descriptor_(std::move(descriptor)), is_socket_(isfdtype(descriptor_.get(), S_IFSOCK) == 1) {}
+DevicePort::DevicePort(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
-std::span<const std::span<std::uint8_t>> DevicePort::receive_packets() {
+std::span<const std::span<std::uint8_t>> DevicePort::receive_batches(std::size_t batch_count) {
   // The ports of a thread share it, so that it stays in the cache and an idle VM has none.
-  thread_local PacketArena arena(kBatchByteLimit + kSpacePerFrame);
-  if (backlog_timer_.has_expired()) {
-    counters_.expired_count += discard_queued();
-  }
+  thread_local PacketArena arena(kMaxBatchCount * kBatchByteLimit + kSpacePerFrame);
+  const std::size_t min_free_size =
+      (kMaxBatchCount - batch_count) * kBatchByteLimit + kSpacePerFrame;
   received_.clear();
   arena.clear();
-  const bool has_backlog = read_frames(arena);
-  if (!has_backlog || backlog_charge_ >= kMaxQueueCharge) {
-    backlog_charge_ = 0;
-    backlog_timer_.record_batch(false);
-  }
-  backlog_timer_.record_batch(has_backlog);
-  return received_;
-}
-
-bool DevicePort::read_frames(PacketArena& arena) {
+  was_batch_full_ = true;
   for (std::size_t count = 0;
-       count < kReceiveBatchSize && arena.get_free_space().size() >= kSpacePerFrame; ++count) {
+       count < batch_count * kReceiveBatchSize && arena.get_free_space().size() >= min_free_size;
+       ++count) {
     const ssize_t size = read_frame(arena.get_free_space().data());
     if (size < 0 && errno == EINVAL) {
       // The kernel has dropped a frame whose offload it cannot describe.
@@ -99,13 +83,17 @@ bool DevicePort::read_frames(PacketArena& arena) {
     }
     if (size < 0) {
       is_deleted_ |= errno == EBADFD;
-      return false;
+      was_batch_full_ = false;
+      break;
     }
-    backlog_charge_ +=
-        is_socket_ ? size + kMinSocketFrameCharge : kMaxQueueCharge / kTunQueueLength;
     add_frame(arena.allocate(std::min<std::size_t>(size, kMaxFrameSize)), arena);
   }
-  return true;
+  return received_;
+}
+
+bool DevicePort::has_backlog() const {
+  pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+  return was_batch_full_ && poll(&request, 1, /*timeout=*/0) == 1;
 }
 
 void DevicePort::send_packets(std::span<const std::span<std::uint8_t>> packets) {
@@ -115,13 +103,11 @@ void DevicePort::send_packets(std::span<const std::span<std::uint8_t>> packets) 
 std::size_t DevicePort::discard_queued() {
   std::array<std::uint8_t, 64> truncated_frame{};
   std::size_t count = 0;
-  while (count < kMaxDiscardCount &&
+  while (count < kMaxQueueLength &&
          (read(descriptor_.get(), truncated_frame.data(), truncated_frame.size()) >= 0 ||
           errno == EINVAL)) {
     ++count;
   }
-  backlog_charge_ = 0;
-  backlog_timer_.record_batch(false);
   return count;
 }
 

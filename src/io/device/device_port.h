@@ -3,7 +3,6 @@
 #include <functional>
 #include <vector>
 
-#include "io/backlog_timer.h"
 #include "io/device/offload.h"
 #include "io/device/packet_port.h"
 #include "io/file_descriptor.h"
@@ -15,8 +14,6 @@ struct DeviceCounters {
   std::uint64_t malformed_count = 0;
   /// Packets that the kernel refused, for example because the interface is down.
   std::uint64_t send_error_count = 0;
-  /// Frames that were discarded because the reader is overloaded: see BacklogTimer.
-  std::uint64_t expired_count = 0;
 };
 
 /// The thread-safe part of DevicePort::send_packets. Returns the number of refused packets.
@@ -28,15 +25,20 @@ std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_hea
 /// one system call carries up to 64 KiB. send_packets may modify the packets.
 class DevicePort : public PacketPort {
  public:
+  /// discard_queued stops after this many frames, so that a flood cannot prolong it.
+  static constexpr int kMaxQueueLength = 8192;
+
   /// Returns the segment size of a large UDP frame, or 0.
   using SegmentSizeLookup = std::function<std::uint16_t(std::span<const std::uint8_t> frame)>;
 
   int get_descriptor() const override { return descriptor_.get(); }
-  std::span<const std::span<std::uint8_t>> receive_packets() override;
+  std::span<const std::span<std::uint8_t>> receive_packets() override { return receive_batches(1); }
   void send_packets(std::span<const std::span<std::uint8_t>> packets) override;
 
   /// For a packet socket whose kernel cannot describe UDP segmentation offload.
   void set_segment_size_lookup(SegmentSizeLookup lookup) { find_segment_size_ = std::move(lookup); }
+  /// If true, reception changes a socket option, so no other thread may write to the descriptor.
+  bool has_segment_size_lookup() const { return find_segment_size_ != nullptr; }
 
   /// Drops the frames that are queued for reception and returns their number.
   std::size_t discard_queued();
@@ -45,7 +47,14 @@ class DevicePort : public PacketPort {
   const DeviceCounters& get_counters() const { return counters_; }
 
  protected:
+  static constexpr std::size_t kMaxBatchCount = 32;
+
   explicit DevicePort(FileDescriptor descriptor);
+
+  /// Like receive_packets, with `batch_count` (1 to kMaxBatchCount) times its limits.
+  std::span<const std::span<std::uint8_t>> receive_batches(std::size_t batch_count);
+  /// Returns whether the last reception left frames in the queue.
+  bool has_backlog() const;
 
   /// Returns the link-layer header of outgoing frames. Incoming headers have the same size.
   virtual std::span<const std::uint8_t> get_link_header() const { return {}; }
@@ -53,18 +62,13 @@ class DevicePort : public PacketPort {
   virtual bool accept_frame(std::span<const std::uint8_t> frame) = 0;
 
  private:
-  /// Appends one batch to `received_`. Returns false if it emptied the queue.
-  bool read_frames(PacketArena& arena);
   /// Like read(2), with kMaxFrameSize bytes at `buffer`.
   ssize_t read_frame(std::uint8_t* buffer);
   void add_frame(std::span<std::uint8_t> bytes, PacketArena& arena);
 
   FileDescriptor descriptor_;
   SegmentSizeLookup find_segment_size_;
-  bool is_socket_;
-  BacklogTimer backlog_timer_;
-  /// What was read since the timer started. After a full queue's worth, no older frame remains.
-  std::size_t backlog_charge_ = 0;
+  bool was_batch_full_ = false;
   std::vector<std::span<std::uint8_t>> received_;
   bool is_deleted_ = false;
   DeviceCounters counters_;

@@ -20,6 +20,8 @@
 namespace blocknat {
 namespace {
 
+constexpr int kPacketSocketBufferSize = 4 << 20;
+
 ifreq make_interface_request(const std::string& name) {
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);

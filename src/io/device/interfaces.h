@@ -10,10 +10,6 @@
 
 namespace blocknat {
 
-inline constexpr int kPacketSocketBufferSize = 4 << 20;
-/// The default of 500 packets overflows while a worker waits a few milliseconds for a core.
-inline constexpr int kTunQueueLength = 8192;
-
 /// Attaches to the TUN device `name`, which is created if needed, and sets it up.
 Result<FileDescriptor> open_tun_device(const std::string& name, bool is_multi_queue);
 

@@ -9,6 +9,16 @@ Result<std::unique_ptr<TunPort>> TunPort::open(const std::string& name, bool is_
   return std::make_unique<TunPort>(std::move(descriptor));
 }
 
+std::span<const std::span<std::uint8_t>> TunPort::receive_packets() {
+  const bool has_expired = backlog_timer_.has_expired();
+  const auto packets = receive_batches(has_expired ? kMaxBatchCount : 1);
+  if (has_expired && has_backlog()) {
+    expired_count_ += discard_queued();
+  }
+  backlog_timer_.record_batch(!has_expired && has_backlog());
+  return packets;
+}
+
 bool TunPort::accept_frame(std::span<const std::uint8_t> frame) {
   return !frame.empty() && frame[0] >> 4U == 4;
 }

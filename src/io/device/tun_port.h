@@ -2,8 +2,10 @@
 
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "base/result.h"
+#include "io/backlog_timer.h"
 #include "io/device/device_port.h"
 
 namespace blocknat {
@@ -17,8 +19,17 @@ class TunPort final : public DevicePort {
 
   explicit TunPort(FileDescriptor descriptor) : DevicePort(std::move(descriptor)) {}
 
+  /// When the backlog expires, this empties the queue: it returns a short one whole, and discards
+  /// the rest of a long one.
+  std::span<const std::span<std::uint8_t>> receive_packets() override;
+  /// Returns the number of frames that receive_packets has discarded since the previous call.
+  std::size_t take_expired_count() { return std::exchange(expired_count_, 0); }
+
  private:
   bool accept_frame(std::span<const std::uint8_t> frame) override;
+
+  BacklogTimer backlog_timer_;
+  std::size_t expired_count_ = 0;
 };
 
 }  // namespace blocknat

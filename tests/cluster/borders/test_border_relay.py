@@ -51,7 +51,7 @@ def test_replies_are_relayed_until_the_path_is_repaired(create_cluster, fast_pat
             cluster.get_metric(f"border-{index}", "blocknat_border_relayed_packets_total")
             for index in range(1, BORDER_COUNT))
 
-    wait_until(are_all_replies_relayed, timeout=5)
+    wait_until(are_all_replies_relayed, timeout=fault_time + 5 - time.monotonic())
     assert cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1
     assert cluster.get_metric("border-0", "blocknat_border_condition", condition="healthy") == 1
 

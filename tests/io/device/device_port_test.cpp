@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "io/device/tun_port.h"
+#include "io/socket.h"
 
 namespace blocknat {
 namespace {
@@ -31,16 +32,39 @@ class DevicePortTest : public testing::Test {
   FileDescriptor peer;
 };
 
-TEST_F(DevicePortTest, DiscardsAnExpiredBacklogAndThenReceivesAgain) {
-  queue_frames(100);
+TEST_F(DevicePortTest, DeliversAShortExpiredBacklogWhole) {
+  queue_frames(200);
   const std::size_t received_count = port->receive_packets().size();
   ASSERT_LT(received_count, 100);
   std::this_thread::sleep_for(BacklogTimer::kMaxBacklogDuration + 1ms);
 
-  EXPECT_TRUE(port->receive_packets().empty());
-  EXPECT_EQ(port->get_counters().expired_count, 100 - received_count);
+  EXPECT_EQ(port->receive_packets().size(), 200 - received_count);
+  EXPECT_EQ(port->take_expired_count(), 0);
+}
+
+TEST_F(DevicePortTest, DiscardsTheRestOfALongExpiredBacklogAndThenReceivesAgain) {
+  if (!set_socket_option(peer.get(), SOL_SOCKET, SO_SNDBUFFORCE, 8 << 20)) {
+    GTEST_SKIP() << "a large socket buffer requires CAP_NET_ADMIN";
+  }
+  queue_frames(3000);
+  std::size_t received_count = port->receive_packets().size();
+  std::this_thread::sleep_for(BacklogTimer::kMaxBacklogDuration + 1ms);
+  received_count += port->receive_packets().size();
+
+  EXPECT_LT(received_count, 3000);
+  EXPECT_EQ(port->take_expired_count(), 3000 - received_count);
   queue_frames(3);
   EXPECT_EQ(port->receive_packets().size(), 3);
+}
+
+TEST_F(DevicePortTest, FullBatchThatEmptiesTheQueueIsNoBacklog) {
+  queue_frames(64);
+  ASSERT_EQ(port->receive_packets().size(), 64);
+  std::this_thread::sleep_for(BacklogTimer::kMaxBacklogDuration + 1ms);
+  queue_frames(65);
+
+  EXPECT_EQ(port->receive_packets().size(), 64);
+  EXPECT_EQ(port->receive_packets().size(), 1);
 }
 
 }  // namespace
