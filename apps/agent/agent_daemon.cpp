@@ -142,7 +142,7 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
   tunnel_sender_ = std::move(sender);
   if (configuration_.link) {
     BLOCKNAT_ASSIGN_OR_RETURN(
-        link, open_socket({.local = *configuration_.link},
+        link, open_socket({.local = *configuration_.link, .uses_shared_memory = true},
                           inherited_state ? inherited_state->link_descriptor() : -1));
     link_socket_ = std::move(link);
   }
@@ -214,7 +214,7 @@ void AgentDaemon::receive_batch(void (AgentDaemon::*receive_readable)()) {
   }
   link_pacer_.record_batch(
       link_socket_->get_counters().received_count + tunnel_socket_->get_counters().received_count,
-      get_monotonic_time());
+      get_monotonic_time(), link_socket_->is_polling());
   if (link_pacer_.is_busy()) {
     receive_tunnel_datagrams();
     receive_link_datagrams();
@@ -241,6 +241,12 @@ void AgentDaemon::receive_tunnel_datagrams() {
 
 void AgentDaemon::receive_link_datagrams() {
   call_core(&AgentCore::handle_link_datagrams, link_socket_->receive_datagrams());
+  if (link_socket_->is_polling() && !std::exchange(is_link_poll_posted_, true)) {
+    loop_.post([this] {
+      is_link_poll_posted_ = false;
+      receive_batch(&AgentDaemon::receive_link_datagrams);
+    });
+  }
   report_backlog();
 }
 

@@ -87,6 +87,7 @@ class AgentDaemon final : private AgentEnvironment {
   /// Null without stand-in VMs.
   std::unique_ptr<DatagramSocket> link_socket_;
   BatchPacer link_pacer_;
+  bool is_link_poll_posted_ = false;
   MonotonicTime last_tunnel_read_time_;
   std::uint64_t reported_expired_count_ = 0;
   FastPathLoader fast_path_loader_;

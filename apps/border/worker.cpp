@@ -16,12 +16,14 @@ constexpr Duration kTickInterval = std::min(link::kHelloInterval, Forwarder::kTi
 constexpr int kMaxReadsPerBundledBatch = 16;
 
 Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options,
-                                                    std::uint16_t port) {
+                                                    std::uint16_t port,
+                                                    bool uses_shared_memory = false) {
   // On real networks each datagram is one standard Geneve frame, which a fast path can handle.
   return DatagramSocket::open({.local = {options.underlay.address, port},
                                .max_bundle_size = options.routers.empty() ? 0 : kMaxDatagramSize,
                                .offloads_segmentation = options.routers.empty(),
-                               .shares_port = options.worker_count > 1});
+                               .shares_port = options.worker_count > 1,
+                               .uses_shared_memory = uses_shared_memory});
 }
 
 Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options,
@@ -29,7 +31,7 @@ Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options,
   if (options.routers.empty()) {
     return open_tun_uplink(options.tun_name, bfd_responder, guard);
   }
-  BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, kLinkPort));
+  BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, kLinkPort, /*uses_shared_memory=*/true));
   return make_link_uplink(std::move(socket), options.routers, guard);
 }
 
@@ -84,14 +86,16 @@ bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
   std::array<pollfd, 2> descriptors{{{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
                                      {.fd = uplink_->get_descriptor(), .events = POLLIN}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - batch_time_);
-  poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
+  const bool is_polling = uplink_->is_polling();
+  poll(descriptors.data(), descriptors.size(), is_polling ? 0 : static_cast<int>(timeout.count()));
   batch_time_ = get_monotonic_time();
   if (guard_->record_progress(batch_time_)) {
     forwarder_.get_counters().count_drop(
         DropReason::Stall, tunnel_socket_->discard_queued() + uplink_->discard_queued());
     return false;
   }
-  bool has_backlog = receive_packets(descriptors[0].revents != 0, descriptors[1].revents != 0);
+  bool has_backlog =
+      receive_packets(descriptors[0].revents != 0, descriptors[1].revents != 0 || is_polling);
   for (int read_count = 1; has_backlog && read_count < max_read_count; ++read_count) {
     has_backlog = receive_packets(/*reads_tunnel=*/true, /*reads_uplink=*/true);
   }

@@ -77,6 +77,9 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       "--pin-cpus,!--no-pin-cpus",
       [&options](std::int64_t count) { options.pins_cpus = count > 0; },
       "Divide the CPUs among the processes (default: for heavy runs)");
+  command.add_flag_callback(
+      "--no-shared-memory", [&options] { options.settings.uses_shared_memory = false; },
+      "Keep busy VM and router links on UDP, like the tunnel");
   add_machine_options(command, options);
 }
 

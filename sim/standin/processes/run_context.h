@@ -26,6 +26,7 @@ struct RunSettings {
   std::uint32_t internet_worker_count = 0;
   /// The minimum time between the steps of a busy worker.
   std::uint32_t batch_interval_us = 400;
+  bool uses_shared_memory = true;
   /// The CPUs to divide among the processes of a run on one machine. Empty: no pinning.
   std::vector<int> pinned_cpus;
   /// If false, only a run that needs most of a large machine is pinned.
@@ -50,10 +51,11 @@ struct RunSettings {
 };
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,
-                       internet_worker_count, batch_interval_us, pinned_cpus, requires_pinning,
-                       agent_arguments, border_arguments, controller_arguments, machine_addresses,
-                       machine_index, loopback_network, rack_network, switch_interval_us,
-                       compresses_bundles, work_directory, credentials_directory))
+                       internet_worker_count, batch_interval_us, uses_shared_memory, pinned_cpus,
+                       requires_pinning, agent_arguments, border_arguments, controller_arguments,
+                       machine_addresses, machine_index, loopback_network, rack_network,
+                       switch_interval_us, compresses_bundles, work_directory,
+                       credentials_directory))
 
 struct WorkerSpec {
   Endpoint endpoint;

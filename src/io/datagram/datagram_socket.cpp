@@ -154,6 +154,10 @@ DatagramSocket::DatagramSocket(FileDescriptor descriptor, const DatagramSocketOp
   for (std::size_t index = 0; index < options.receive_batch_size; ++index) {
     receive_batch_.buffers[index] = {&receive_buffer_[index * kReceiveStride], kReceiveStride};
   }
+  if (options.uses_shared_memory) {
+    rings_ = std::make_unique<RingTransport>(
+        [this](const Datagram& datagram) { send_to_socket({&datagram, 1}); });
+  }
 }
 
 std::span<const Datagram> DatagramSocket::receive_datagrams() {
@@ -168,6 +172,13 @@ std::span<const Datagram> DatagramSocket::receive_datagrams() {
   for (mmsghdr& message : messages.first(message_count)) {
     split_message(message);
   }
+  if (rings_) {
+    const MonotonicTime current_time = get_monotonic_time();
+    counters_.expired_count +=
+        rings_->discard_datagrams(current_time - BacklogTimer::kMaxBacklogDuration);
+    rings_->read_datagrams(current_time,
+                           [this](const Datagram& datagram) { accept_datagram(datagram); });
+  }
   counters_.received_count += received_.size();
   return received_;
 }
@@ -179,7 +190,7 @@ void DatagramSocket::update_backlog_timer(std::span<const mmsghdr> messages) {
   for (const mmsghdr& message : messages) {
     timed_charge_ -= std::min(timed_charge_, message.msg_len + kMinDatagramCharge);
   }
-  if (has_queued_datagram && (!has_backlog() || timed_charge_ == 0)) {
+  if (has_queued_datagram && (!backlog_timer_.has_backlog() || timed_charge_ == 0)) {
     backlog_timer_.record_batch(false);
     timed_charge_ = query_queued_charge(get_descriptor());
   }
@@ -190,14 +201,20 @@ void DatagramSocket::split_message(mmsghdr& message) {
   const std::size_t segment_size = get_segment_size(message);
   message.msg_hdr.msg_controllen = sizeof(MessageStorage::control);
   const Endpoint source = to_endpoint(*static_cast<const sockaddr_in*>(message.msg_hdr.msg_name));
-  const LinkFault fault = find_link_fault(source.address);
   std::span bytes(static_cast<std::uint8_t*>(message.msg_hdr.msg_iov->iov_base), message.msg_len);
-  while (!bytes.empty() && !fault.partitioned) {
+  while (!bytes.empty()) {
     const auto segment = bytes.first(std::min(segment_size, bytes.size()));
     bytes = bytes.subspan(segment.size());
-    if (!loss_random_.draw_bool(fault.packet_fraction)) {
-      received_.push_back({source, segment});
+    if (!rings_ || !rings_->handle_wake_up({source, segment})) {
+      accept_datagram({source, segment});
     }
+  }
+}
+
+void DatagramSocket::accept_datagram(const Datagram& datagram) {
+  const LinkFault fault = find_link_fault(datagram.peer.address);
+  if (!fault.partitioned && !loss_random_.draw_bool(fault.packet_fraction)) {
+    received_.push_back(datagram);
   }
 }
 
@@ -211,10 +228,32 @@ std::size_t DatagramSocket::discard_queued() {
     ++discarded_count;
   }
   backlog_timer_.record_batch(false);
-  return discarded_count;
+  return discarded_count + (rings_ ? rings_->discard_datagrams(get_monotonic_time()) : 0);
 }
 
 void DatagramSocket::send_datagrams(std::span<const Datagram> datagrams) {
+  if (!rings_) {
+    send_to_socket(datagrams);
+    return;
+  }
+  const MonotonicTime current_time = get_monotonic_time();
+  datagrams_without_ring_.clear();
+  for (const Datagram& datagram : datagrams) {
+    if (find_link_fault(datagram.peer.address).partitioned) {
+      continue;
+    }
+    const RingTransport::WriteResult result = rings_->write_datagram(datagram, current_time);
+    if (result == RingTransport::WriteResult::NoRing) {
+      datagrams_without_ring_.push_back(datagram);
+    } else {
+      ++(result == RingTransport::WriteResult::Written ? counters_.sent_count
+                                                       : counters_.send_error_count);
+    }
+  }
+  send_to_socket(datagrams_without_ring_);
+}
+
+void DatagramSocket::send_to_socket(std::span<const Datagram> datagrams) {
   while (!datagrams.empty()) {
     const auto batch = datagrams.first(std::min(datagrams.size(), kSendBatchSize));
     datagrams = datagrams.subspan(batch.size());

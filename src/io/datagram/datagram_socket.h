@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "io/backlog_timer.h"
+#include "io/datagram/ring_transport.h"
 #include "io/file_descriptor.h"
 #include "protocol/bundler.h"
 
@@ -32,6 +33,8 @@ struct DatagramSocketOptions {
   bool offloads_segmentation = false;
   /// Sets SO_REUSEPORT, so that several workers can bind `local`.
   bool shares_port = false;
+  /// Uses a RingTransport with peers that set this too. For the stand-in link.
+  bool uses_shared_memory = false;
 };
 
 struct DatagramCounters {
@@ -58,7 +61,12 @@ class DatagramSocket final : public DatagramSink {
   std::span<const Datagram> receive_datagrams();
 
   /// Returns whether the last receive_datagrams filled its batch, so that more may be queued.
-  bool has_backlog() const { return backlog_timer_.has_backlog(); }
+  bool has_backlog() const {
+    return backlog_timer_.has_backlog() || (rings_ && rings_->has_backlog());
+  }
+  /// While this is true, datagrams may arrive without making the descriptor readable, so the caller
+  /// must call receive_datagrams again after a short time.
+  bool is_polling() const { return rings_ && rings_->is_polling(); }
 
   /// Drops the datagrams that are queued for reception and returns their number.
   std::size_t discard_queued();
@@ -92,6 +100,9 @@ class DatagramSocket final : public DatagramSink {
   void update_backlog_timer(std::span<const mmsghdr> messages);
   /// Appends the datagrams of a received message to `received_`.
   void split_message(mmsghdr& message);
+  void send_to_socket(std::span<const Datagram> datagrams);
+  /// Appends `datagram` to `received_`, unless a link fault drops it.
+  void accept_datagram(const Datagram& datagram);
   void send_messages(std::span<mmsghdr> messages);
   /// Retries a failed message: the kernel refuses segments above the path MTU, and segmentation
   /// on some devices.
@@ -108,6 +119,8 @@ class DatagramSocket final : public DatagramSink {
   /// An upper bound of the buffer space of the unread datagrams that are older than the timer.
   std::size_t timed_charge_ = 0;
   boost::unordered_flat_map<Ipv4Address, std::size_t> bundle_limits_;
+  std::unique_ptr<RingTransport> rings_;
+  std::vector<Datagram> datagrams_without_ring_;
   Random loss_random_;
   DatagramCounters counters_;
 };

@@ -98,7 +98,8 @@ class InternetWorker final : public TrafficWorker {
 Result<int> run_internet_worker(const RunContext& context, std::uint32_t worker_index) {
   BLOCKNAT_ASSIGN_OR_RETURN(
       socket,
-      DatagramSocket::open({.local = context.layout.internet_workers.at(worker_index).endpoint}));
+      DatagramSocket::open({.local = context.layout.internet_workers.at(worker_index).endpoint,
+                            .uses_shared_memory = context.settings.uses_shared_memory}));
   return InternetWorker(context, worker_index, std::move(socket)).serve_coordinator();
 }
 

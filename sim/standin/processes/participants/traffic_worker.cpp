@@ -91,7 +91,7 @@ void TrafficWorker::send_progress() {
 }
 
 void TrafficWorker::wait_for_work(MonotonicTime step_start_time, Duration timeout) {
-  if (is_paced_) {
+  if (is_paced_ || socket_->is_polling()) {
     std::this_thread::sleep_until(step_start_time +
                                   context_.settings.batch_interval_us * 1us / kStepsPerBatch);
     return;

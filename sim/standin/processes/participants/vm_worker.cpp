@@ -78,7 +78,8 @@ class VmWorker final : public TrafficWorker {
 
 Result<int> run_vm_worker(const RunContext& context, std::uint32_t worker_index) {
   BLOCKNAT_ASSIGN_OR_RETURN(
-      socket, DatagramSocket::open({.local = context.layout.vm_workers.at(worker_index).endpoint}));
+      socket, DatagramSocket::open({.local = context.layout.vm_workers.at(worker_index).endpoint,
+                                    .uses_shared_memory = context.settings.uses_shared_memory}));
   return VmWorker(context, worker_index, std::move(socket)).serve_coordinator();
 }
 
