@@ -22,7 +22,7 @@ struct BorderOptions {
   std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
   std::size_t worker_count = 1;
   /// Minimum time between a worker's batches on the stand-in link, unless it has a backlog.
-  Duration batch_interval = 1ms;
+  Duration batch_interval = 1100us;
 };
 
 /// Adds the options of blocknat-border to `app`, which stores their values in `options`.

@@ -25,7 +25,7 @@ struct RunSettings {
   std::uint32_t vm_worker_count = 0;
   std::uint32_t internet_worker_count = 0;
   /// The minimum time between the steps of a busy worker.
-  std::uint32_t batch_interval_us = 400;
+  std::uint32_t batch_interval_us = 300;
   bool uses_shared_memory = true;
   /// The CPUs to divide among the processes of a run on one machine. Empty: no pinning.
   std::vector<int> pinned_cpus;

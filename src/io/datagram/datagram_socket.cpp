@@ -95,6 +95,12 @@ std::size_t query_queued_charge(int descriptor) {
              : std::numeric_limits<std::size_t>::max();
 }
 
+void set_receive_buffer_size(int descriptor, int size) {
+  if (!set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUFFORCE, size)) {
+    set_socket_option(descriptor, SOL_SOCKET, SO_RCVBUF, size);
+  }
+}
+
 }  // namespace
 
 DatagramSocket::MessageBatch::MessageBatch(std::size_t capacity)
@@ -115,9 +121,7 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open(const DatagramSocke
   if (!descriptor.is_valid()) {
     return make_system_error("cannot create a UDP socket for {}", to_string(options.local));
   }
-  if (!set_socket_option(descriptor.get(), SOL_SOCKET, SO_RCVBUFFORCE, options.buffer_size)) {
-    set_socket_option(descriptor.get(), SOL_SOCKET, SO_RCVBUF, options.buffer_size);
-  }
+  set_receive_buffer_size(descriptor.get(), options.buffer_size);
   if (!set_socket_option(descriptor.get(), SOL_SOCKET, SO_SNDBUFFORCE, options.buffer_size)) {
     set_socket_option(descriptor.get(), SOL_SOCKET, SO_SNDBUF, options.buffer_size);
   }
@@ -219,14 +223,14 @@ void DatagramSocket::accept_datagram(const Datagram& datagram) {
 }
 
 std::size_t DatagramSocket::discard_queued() {
-  // The bound ends the loop when datagrams arrive faster than they are discarded. The kernel
-  // doubles buffer_size.
-  const std::size_t max_count =
-      2 * static_cast<std::size_t>(options_.buffer_size) / kMinDatagramCharge;
+  // With no buffer, the kernel drops new arrivals, so that a flood cannot prolong the loop.
+  set_receive_buffer_size(get_descriptor(), 0);
+  std::array<mmsghdr, 64> messages{};
   std::size_t discarded_count = 0;
-  while (discarded_count < max_count && recv(get_descriptor(), nullptr, 0, 0) >= 0) {
-    ++discarded_count;
+  for (std::size_t count = messages.size(); count == messages.size(); discarded_count += count) {
+    count = std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr));
   }
+  set_receive_buffer_size(get_descriptor(), options_.buffer_size);
   backlog_timer_.record_batch(false);
   return discarded_count + (rings_ ? rings_->discard_datagrams(get_monotonic_time()) : 0);
 }
