@@ -102,10 +102,10 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
           loop, send_workers_,
           {.on_packets =
                [this](VmId vm_id, std::span<const std::span<std::uint8_t>> packets) {
-                 if (fast_path_driver_) {
-                   fast_path_driver_->receive_upcalls();  // These are usually older.
+                 // The upcalls are usually older.
+                 if (!fast_path_driver_ || fast_path_driver_->receive_upcalls()) {
+                   call_core(&AgentCore::handle_device_packets, vm_id, packets);
                  }
-                 call_core(&AgentCore::handle_device_packets, vm_id, packets);
                },
            .on_loss = [this](VmId vm_id) { call_core(&AgentCore::handle_device_loss, vm_id); }}),
       flow_log_(configuration_.flow_log_path),

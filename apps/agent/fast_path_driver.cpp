@@ -52,16 +52,18 @@ void FastPathDriver::schedule_poll() {
   }
 }
 
-void FastPathDriver::receive_upcalls() {
+bool FastPathDriver::receive_upcalls() {
   const fastpath::UpcallBatch& batch = fast_path_.receive_upcalls();
   const MonotonicTime current_time = get_monotonic_time();
   // After a stall, this calls discard_queued.
   core_.synchronize_offload(0, batch.closures, current_time);
-  if (!is_discarding_) {
+  const bool is_current = !is_discarding_;
+  if (is_current) {
     forward_packets(batch.frames, current_time);
   }
   is_discarding_ &= batch.is_full;
   on_core_input_();
+  return is_current;
 }
 
 void FastPathDriver::discard_queued() {

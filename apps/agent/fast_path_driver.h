@@ -15,8 +15,9 @@ class FastPathDriver {
   /// Applies the core's choice of borders. Called after each input to the core.
   void follow_core();
 
-  /// Passes a batch of upcalls to the core.
-  void receive_upcalls();
+  /// Passes a batch of upcalls to the core. Returns false if it follows a stall, after which the
+  /// caller must discard the packets that it has already read.
+  bool receive_upcalls();
 
   /// Drops the packets that are queued as upcalls, when they are next received.
   void discard_queued();

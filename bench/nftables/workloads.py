@@ -199,7 +199,8 @@ class Benchmark:
 
 WORKLOADS: dict[str, tuple[Settings, Callable[[Benchmark], Samples]]] = {
     "packets": (Settings(), lambda benchmark: benchmark.measure_packets("packet, 1,000 flows", 1000)),
-    "packets-1m": (Settings(LARGE_CAPACITY), lambda benchmark: benchmark.measure_packets("packet, 1M flows", 1_000_000)),
+    "packets-1m": (Settings(LARGE_CAPACITY),
+                   lambda benchmark: benchmark.measure_packets("packet, 1M flows", 1_000_000)),
     "connections": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_connections),
     "connections-1m": (Settings(LARGE_CAPACITY, SHORT_TIMEOUTS), Benchmark.measure_connections_at_million),
     "new-destinations": (Settings(gateway_fields=SHORT_TIMEOUTS), Benchmark.measure_new_destinations),

@@ -2,6 +2,7 @@
 
 import os
 import socket
+import time
 
 import pytest
 
@@ -178,6 +179,18 @@ def test_dead_daemon_forwards_nothing(start_cluster, node_name):
     flow = UdpFlow(cluster)
     cluster.run_cli("dev", "kill", node_name)
     assert flow.count_open_directions() == 0
+
+
+def test_agent_discards_the_packets_that_were_queued_during_a_pause(start_cluster):
+    cluster = start_cluster()
+    flow = UdpFlow(cluster)
+    cluster.run_cli("dev", "pause", "controller-0", "host-0")
+    flow.client.sendto(bytes(2000), flow.server.getsockname())  # The fragments wait in the agent's socket.
+    time.sleep(2.5)  # The stall must exceed 1 s after the agent's next deadline.
+
+    cluster.run_cli("dev", "resume", "host-0")
+
+    assert not receives_token(flow.server, bytes(100))
 
 
 def test_fence_stops_the_flow_of_a_paused_agent(start_cluster):
