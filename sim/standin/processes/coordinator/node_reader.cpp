@@ -41,9 +41,9 @@ Result<std::string> extract_body(Result<HttpResponse> response) {
 
 std::vector<Result<std::string>> NodeReader::read_pages(const Nodes& nodes, const std::string& path,
                                                         Duration timeout) {
-  std::vector<Result<std::string>> pages(nodes.size());
+  std::vector<Result<std::string>> pages(nodes.size(), make_error("the read was cancelled"));
   std::size_t pending_count = 0;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
+  for (std::size_t index = 0; index < nodes.size() && !is_cancelled_; ++index) {
     const Endpoint endpoint = nodes[index]->get_metrics_endpoint();
     std::unique_ptr<HttpClient>& client = clients_[endpoint];
     if (!client) {
@@ -55,12 +55,15 @@ std::vector<Result<std::string>> NodeReader::read_pages(const Nodes& nodes, cons
       --pending_count;
     });
     const bool is_full = clients_.size() >= kMaxConnectionCount;
-    while (pending_count > 0 && (is_full || index + 1 == nodes.size())) {
-      loop_.run_until([&] { return pending_count == 0; }, timeout);
+    while (pending_count > 0 && !is_cancelled_ && (is_full || index + 1 == nodes.size())) {
+      loop_.run_until([&] { return pending_count == 0 || is_cancelled_; }, timeout);
     }
     if (is_full) {
       clients_.clear();
     }
+  }
+  if (pending_count > 0) {
+    clients_.clear();  // Their callbacks refer to local variables.
   }
   return pages;
 }

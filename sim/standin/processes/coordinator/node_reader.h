@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <span>
@@ -33,7 +34,11 @@ class NodeReader {
                                               Duration timeout);
   std::vector<Result<NodeStatus>> read_statuses(const Nodes& nodes, Duration timeout);
 
+  /// Makes the current read and all later ones fail at once. Thread-safe.
+  void cancel_reads() { is_cancelled_ = true; }
+
  private:
+  std::atomic<bool> is_cancelled_ = false;
   EventLoop loop_;
   std::map<Endpoint, std::unique_ptr<HttpClient>> clients_;
 };

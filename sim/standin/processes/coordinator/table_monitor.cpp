@@ -37,6 +37,8 @@ std::optional<std::uint32_t> TableMonitor::find_leader() {
 }
 
 void TableMonitor::run_monitor(const std::stop_token& stop_token) {
+  // After an aborted run, reading thousands of unreachable agents would take minutes.
+  const std::stop_callback on_stop(stop_token, [this] { reader_.cancel_reads(); });
   MonotonicTime poll_time;
   MonotonicTime audit_time;
   MonotonicTime end_time = start_time_ + context_.plan.get_end_time();
