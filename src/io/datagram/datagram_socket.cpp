@@ -23,6 +23,12 @@ constexpr std::size_t kMaxSegmentCount = 64;
 /// unsegmented message to user space.
 constexpr std::size_t kMinSegmentSize = 1024;
 constexpr std::size_t kIpv4AndUdpHeaderSize = 28;
+/// Discarding a datagram costs almost as much as reading it. After a discard of this many, the
+/// socket keeps a small buffer until it has had no backlog for kFloodMemory, and the kernel drops
+/// the excess.
+constexpr std::size_t kFloodDatagramCount = 4096;
+constexpr int kFloodBufferSize = 1 << 20;
+constexpr Duration kFloodMemory = 1s;
 constexpr int kDefaultMtu = 1500;
 constexpr std::size_t kMaxCachedLimitCount = 65536;
 /// A lower bound of the buffer space that the kernel charges for one datagram besides its
@@ -121,7 +127,6 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open(const DatagramSocke
   if (!descriptor.is_valid()) {
     return make_system_error("cannot create a UDP socket for {}", to_string(options.local));
   }
-  set_receive_buffer_size(descriptor.get(), options.buffer_size);
   if (!set_socket_option(descriptor.get(), SOL_SOCKET, SO_SNDBUFFORCE, options.buffer_size)) {
     set_socket_option(descriptor.get(), SOL_SOCKET, SO_SNDBUF, options.buffer_size);
   }
@@ -143,6 +148,7 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::adopt(FileDescriptor des
     return make_system_error("cannot read the address of descriptor {}", descriptor.get());
   }
   options.local = to_endpoint(address);
+  set_receive_buffer_size(descriptor.get(), options.buffer_size);
   const int uses_gro = options.offloads_segmentation ? 1 : 0;
   set_socket_option(descriptor.get(), SOL_UDP, UDP_GRO, uses_gro);
   return std::unique_ptr<DatagramSocket>(new DatagramSocket(std::move(descriptor), options));
@@ -173,6 +179,9 @@ std::span<const Datagram> DatagramSocket::receive_datagrams() {
   const auto message_count = static_cast<std::size_t>(
       std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr)));
   update_backlog_timer(messages.first(message_count));
+  if (flood_end_time_) [[unlikely]] {
+    update_flood_state();
+  }
   for (mmsghdr& message : messages.first(message_count)) {
     split_message(message);
   }
@@ -199,6 +208,16 @@ void DatagramSocket::update_backlog_timer(std::span<const mmsghdr> messages) {
     timed_charge_ = query_queued_charge(get_descriptor());
   }
   backlog_timer_.record_batch(has_queued_datagram);
+}
+
+void DatagramSocket::update_flood_state() {
+  const MonotonicTime current_time = get_monotonic_time();
+  if (has_backlog()) {
+    flood_end_time_ = current_time + kFloodMemory;
+  } else if (current_time > flood_end_time_) {
+    flood_end_time_.reset();
+    set_receive_buffer_size(get_descriptor(), options_.buffer_size);
+  }
 }
 
 void DatagramSocket::split_message(mmsghdr& message) {
@@ -230,7 +249,11 @@ std::size_t DatagramSocket::discard_queued() {
   for (std::size_t count = messages.size(); count == messages.size(); discarded_count += count) {
     count = std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr));
   }
-  set_receive_buffer_size(get_descriptor(), options_.buffer_size);
+  if (discarded_count >= kFloodDatagramCount) {
+    flood_end_time_ = get_monotonic_time() + kFloodMemory;
+  }
+  set_receive_buffer_size(get_descriptor(),
+                          flood_end_time_ ? kFloodBufferSize : options_.buffer_size);
   backlog_timer_.record_batch(false);
   return discarded_count + (rings_ ? rings_->discard_datagrams(get_monotonic_time()) : 0);
 }

@@ -98,6 +98,7 @@ class DatagramSocket final : public DatagramSink {
   /// Restarts the timer when everything that was queued at its start has been read, so that a short
   /// queue does not expire even if it is never empty.
   void update_backlog_timer(std::span<const mmsghdr> messages);
+  void update_flood_state();
   /// Appends the datagrams of a received message to `received_`.
   void split_message(mmsghdr& message);
   void send_to_socket(std::span<const Datagram> datagrams);
@@ -118,6 +119,8 @@ class DatagramSocket final : public DatagramSink {
   BacklogTimer backlog_timer_;
   /// An upper bound of the buffer space of the unread datagrams that are older than the timer.
   std::size_t timed_charge_ = 0;
+  /// Engaged while the receive buffer is reduced.
+  std::optional<MonotonicTime> flood_end_time_;
   boost::unordered_flat_map<Ipv4Address, std::size_t> bundle_limits_;
   std::unique_ptr<RingTransport> rings_;
   std::vector<Datagram> datagrams_without_ring_;
