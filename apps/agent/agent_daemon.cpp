@@ -41,7 +41,12 @@ void AgentDaemon::follow_core() {
     fast_path_driver_->follow_core();
   }
   if (const fastpath::AgentFastPath* fast_path = fast_path_loader_.get_fast_path()) {
-    fast_path_loader_.reserve_flows(fast_path->get_flows().get_entry_count());
+    // Holds take buckets but no entries. They are counted only enough to outgrow the first table.
+    constexpr std::uint64_t kMaxCountedHolds = 1U << 16U;
+    const std::uint64_t hold_count =
+        core_->get_hosts().front()->get_translator().get_counters().held_tuple_count;
+    fast_path_loader_.reserve_flows(
+        std::max(fast_path->get_flows().get_entry_count(), std::min(hold_count, kMaxCountedHolds)));
   }
   core_timer_.set_deadline(core_->get_next_deadline());
 }
