@@ -56,3 +56,5 @@ cores (5,000 changes/s, shared) to 0.35 (6,000 changes/s, shared and quiet), and
   A profile with 300 agents shows 1.3 ms of OpenSSL time per agent when its session is lost and 4.3 ms when it
   reconnects, which is 17 core-seconds for 3,000. Not tried: session resumption, or giving the borders and the
   simulator cores of their own.
+
+control-plane-cost.md continues this, and has the real cause of that pause.

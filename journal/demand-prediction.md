@@ -23,3 +23,5 @@ With 10 ms grants in virtual time no connection of the step waits (`DemandTest.S
   Scaling that interval with the number of active gateways (0.3 ms each) gave 7.5-15 ms in the step, but
   quadrupled the commits, raised controller and store from 0.66 to 1.35 cores, and did not improve set-up p99
   (3.2-4.2 ms before, 3.3-7.0 after, shared machine). It was not kept.
+
+The trend factor is now 3, and urgency has its own test: see control-plane-cost.md.

@@ -27,7 +27,7 @@ traffic:
     destinations: {count: 10000, skew: 1.1}
     lifetime: {median: 3s, p99: 20s}
     exchange_interval: 2s
-  - name: growing # Needs a new block every 32 ms, so it is refused during the outage.
+  - name: growing # Needs a new block every 32 ms, so it waits for the first grant.
     tenants: tenant
     vms: {first: 0, count: 1}
     protocol: tcp
