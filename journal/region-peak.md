@@ -46,3 +46,66 @@ side would otherwise compete for the same CPUs.
   reproduces that as the documented transitory timeout after both FINs.
 - One overloaded, unpinned run with a process per host reported one violation. Its report was not kept, so the kind is
   unknown. The other overloaded runs reported only broken flows.
+
+## From 89,000 to over 150,000 connections/s per core
+
+A system-wide profile on an idle Zen 5 machine showed a million datagrams a second at about 9 us each. Half of them went
+from 10 agent processes to all 16 borders, because each host chose its own borders. Longer batch intervals had shown no
+gain because an agent paced only its link socket and woke for every tunnel datagram.
+
+Rows are single runs of 10 to 28 s on that machine unless stated. Its speed drifted by 15% within an hour, so gains below
+5% could not be resolved.
+
+| Change | Per NAT core | Set-up p99 |
+| --- | --- | --- |
+| Before (e6e4598) | 99,000 | 9.1 ms |
+| Borders chosen per socket, both sockets paced, intervals of 400/400/1,000 us, background threads off the packet CPUs (not timed apart: the run between them shared two CPUs with other work) | 127,000; datagrams halved | 5.9 ms |
+| Table memory prepared from the first region on, instead of the ninth | 134,000 to 139,000 | 4.6 to 6.1 ms |
+| 8 agent processes instead of 10 | 145,000 | 4.5 ms; on Zen 3 one process saturated and refused 0.2% |
+| 7 commits/s instead of 33 (control-plane-scale.md) | 153,000; 133,000 once holds expire | 5.2 ms |
+| Simulator workers receive twice per batch | No change | p50 0.16 ms lower |
+| 100 agent processes: borders drain their backlog before a flush, and workers are sized by datagram rate | From collapse (15% failed) to 77,000 | 24 ms |
+
+On Zen 3 the full scenario then held 4.9 ms, but at only 117,000 per core.
+
+### Shared memory for the stand-in link
+
+On loopback the sender also pays for the receiver's kernel work, so the NAT was charged for delivering packets into the
+simulator. Real VMs and network cards exchange packets through rings. The ring was rejected twice on an estimate of 13%,
+as code that only the stand-in uses, and the first local pair showed 5.6%. Three alternating pairs on Zen 3 decided it:
+
+| Link (intervals: simulator, border) | Per NAT core | Set-up p99 |
+| --- | --- | --- |
+| UDP (400, 1,000 us) | 123,000, 135,000, 125,000 | 18, 6.2, 6.5 ms |
+| Rings (300, 1,100 us) | 142,000, 154,000, 163,000 | 11, 4.2, 4.1 ms |
+
+This gain belongs to the stand-in's port. It does not make the TAP or kernel path faster, and the tunnel stays on UDP.
+
+The ring is a System V segment, because its ID fits in a datagram and the kernel counts its attachments. That needs no
+second socket, descriptor passing or clean-up. Moving cache lines between cores still costs the NAT about 1.2 cores.
+Reading in place was not tried.
+
+### Wrong guesses
+
+- Huge pages for the whole heap, through the allocators' settings: no gain in two pairs of runs.
+- Deferring the border's flush across loop iterations would have let packets outlive the stall guard. The extra reads now
+  happen inside one guarded batch.
+- Aligning all processes' batches to one clock would save an estimated 0.7 cores. It was not built: it depends on sharing
+  a machine.
+
+## Overload
+
+An agent read 32 datagrams from each socket in turn. That was 13 ms of requests but 2 ms of replies, so overload starved
+the replies, and retransmissions did the rest. Replies now get up to two thirds of the time, and a backlog of 1 s limits
+new flows to one per 64 packets. A plain "refuse while backlogged" rule would refuse a `curl` beside a bulk download. With
+900,000 connections/s offered to one process (`scenarios/region/overload.yaml`), 397,000 were established, the rest were
+refused, and none failed or broke.
+
+Bounding the time in a queue (P1) needed three attempts:
+
+1. Discarding any queue that was not empty for 250 ms also dropped short standing queues. Kernel timestamps were rejected:
+   they follow the wall clock, and an unstamped datagram reads as new. The timer now restarts when the bytes that were
+   queued at its start have been read.
+2. The audit flooded an agent that had 2% of a core. The discard loop then ran for seconds, counted as a stall and started
+   the next discard, until the host was revoked. The socket now drops arrivals during a discard.
+3. Discarding a full buffer still took that agent 1 to 2 s each time, so the buffer stays small while a flood lasts.
