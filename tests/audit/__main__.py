@@ -1,4 +1,4 @@
-"""Runs random fault schedules on both packet paths, or checks a saved record again."""
+"""Runs fault schedules on several packet paths, or checks a saved record again."""
 
 import argparse
 import concurrent.futures
@@ -7,15 +7,15 @@ import sys
 import traceback
 
 from audit.record import read_record
+from audit.region import PACKET_PATHS
 from audit.report import check_record
 from audit.runner import record_run
-from audit.schedules import draw_schedule
+from audit.schedules import SCHEDULES, draw_schedule
 
 
-def audit_seed(seed, fast_path, round_count, output_directory):
-    directory = output_directory.resolve() / f"seed-{seed}-{fast_path}"
+def audit_schedule(schedule, packet_path, seed, directory):
     try:
-        report = check_record(record_run(draw_schedule(seed, round_count), fast_path, seed, directory))
+        report = check_record(record_run(schedule, packet_path, seed, directory))
         is_success, text = report.is_success(), str(report)
     except Exception:
         is_success, text = False, traceback.format_exc()
@@ -23,10 +23,13 @@ def audit_seed(seed, fast_path, round_count, output_directory):
     return is_success
 
 
-def run_seeds(options):
+def run_schedules(options):
+    runs = ([(name, SCHEDULES[name], 1) for name in options.schedules]
+            or [(f"seed-{seed}", draw_schedule(seed, options.rounds), seed) for seed in options.seeds])
     with concurrent.futures.ProcessPoolExecutor(options.jobs) as executor:
-        futures = [executor.submit(audit_seed, seed, fast_path, options.rounds, options.directory)
-                   for seed in options.seeds for fast_path in ("on", "off")]
+        futures = [executor.submit(audit_schedule, schedule, PACKET_PATHS[path], seed,
+                                   options.directory.resolve() / f"{name}-{path}")
+                   for name, schedule, seed in runs for path in options.paths]
     return all(future.result() for future in futures)
 
 
@@ -39,13 +42,16 @@ def check_directory(options):
 def parse_options():
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    run_parser = commands.add_parser("run", help="record and check each seed on each packet path")
+    run_parser = commands.add_parser("run", help="record and check each schedule on each packet path")
     run_parser.add_argument("directory", type=pathlib.Path, help="output directory")
-    run_parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4])
+    selection = run_parser.add_mutually_exclusive_group()
+    selection.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4], help="random schedules")
+    selection.add_argument("--schedules", nargs="+", choices=SCHEDULES, default=[], help="fixed schedules")
+    run_parser.add_argument("--paths", nargs="+", choices=PACKET_PATHS, default=["on", "off"])
     run_parser.add_argument("--rounds", type=int, default=12, choices=range(1, 26), metavar="1..25",
                             help="rounds of faults per seed, limited by a client's supply of private ports")
     run_parser.add_argument("--jobs", type=int, default=2, help="concurrent clusters")
-    run_parser.set_defaults(function=run_seeds)
+    run_parser.set_defaults(function=run_schedules)
     check_parser = commands.add_parser("check", help="check a saved record")
     check_parser.add_argument("directory", type=pathlib.Path, help="directory with events.jsonl")
     check_parser.set_defaults(function=check_directory)

@@ -12,13 +12,15 @@ import socket
 import sys
 import time
 
-from audit.payload import REQUEST_INTERVAL, SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag, encode_payload, find_tag
+from audit.payload import (REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag,
+                           encode_payload, find_tag)
 
 SOCKET_TYPES = {"tcp": (socket.SOCK_STREAM, 0), "udp": (socket.SOCK_DGRAM, 0),
                 "icmp": (socket.SOCK_DGRAM, socket.IPPROTO_ICMP)}
 REFUSAL_ERRORS = {"tcp": errno.ECONNREFUSED, "udp": errno.ECONNREFUSED, "icmp": errno.EHOSTUNREACH}
 ATTEMPT_COUNT = 5  # One second each. Counting attempts keeps a stall of this process from causing a timeout.
 LONG_FLOW_REQUEST_COUNT = 120
+SECONDARY_FLOW_RATE = 15  # New flows per second to SECONDARY_PORTS.
 MAX_BACKLOG = 0.2  # Seconds of missed flows that a delayed client still opens.
 
 
@@ -27,8 +29,8 @@ class CorruptPayloadError(Exception):
 
 
 class Connection:
-    def __init__(self, protocol, tag, size):
-        self.protocol, self.tag, self.size = protocol, tag, size
+    def __init__(self, protocol, tag, size, server_port):
+        self.protocol, self.tag, self.size, self.server_port = protocol, tag, size, server_port
         self.socket = socket.socket(socket.AF_INET, *SOCKET_TYPES[protocol])
         self.socket.setblocking(False)
         self.socket.bind(("0.0.0.0", tag.port))
@@ -58,7 +60,7 @@ class Connection:
             raise CorruptPayloadError
 
     async def exchange_first_request(self):
-        await asyncio.get_running_loop().sock_connect(self.socket, (SERVER_ADDRESS, SERVER_PORT))
+        await asyncio.get_running_loop().sock_connect(self.socket, (SERVER_ADDRESS, self.server_port))
         self.send_request()
         await self.receive_reply()
 
@@ -118,9 +120,9 @@ class Client:
         self.stop_event = asyncio.Event()
         self.tasks = asyncio.TaskGroup()
 
-    async def run_flow(self, protocol, mode, size=32):
+    async def run_flow(self, protocol, mode, size=32, server_port=SERVER_PORT):
         connection = (EchoConnection if protocol == "icmp" else Connection)(
-            protocol, Tag(self.index, next(self.ports), 0, Kind.REQUEST, mode), size)
+            protocol, Tag(self.index, next(self.ports), 0, Kind.REQUEST, mode), size, server_port)
         start, is_established = time.time(), False
         try:
             is_established = await connection.establish()
@@ -150,6 +152,16 @@ class Client:
                                           socket.MSG_DONTWAIT, (SERVER_ADDRESS, SERVER_PORT))
                 await asyncio.sleep(2)
 
+    def draw_mode(self):
+        return self.random.choices([Mode.SHORT, Mode.LATE, Mode.STREAM], [49, 50, 1])[0]
+
+    async def open_secondary_flows(self):
+        while not self.stop_event.is_set():
+            server_port = SECONDARY_PORTS[int(len(SECONDARY_PORTS) * self.random.random() ** 2)]
+            protocol = self.random.choice(["udp", "tcp"])
+            self.tasks.create_task(self.run_flow(protocol, self.draw_mode(), server_port=server_port))
+            await asyncio.sleep(1 / SECONDARY_FLOW_RATE)
+
     async def open_short_flows(self, base_rate, burst_rate):
         next_time = time.time()
         while base_rate and not self.stop_event.is_set():
@@ -160,7 +172,7 @@ class Client:
             if next_time > now:
                 await asyncio.sleep(next_time - now)
             protocol, = self.random.choices(["udp", "tcp", "icmp"], [2, 1, 1])
-            mode, = self.random.choices([Mode.SHORT, Mode.LATE, Mode.STREAM], [49, 50, 1])
+            mode = self.draw_mode()
             self.tasks.create_task(self.run_flow(protocol, mode, 3200 if self.random.random() < 0.05 else 32))
 
     async def run(self, base_rate, burst_rate):
@@ -168,6 +180,8 @@ class Client:
         loop.run_in_executor(None, sys.stdin.read).add_done_callback(lambda _: self.stop_event.set())
         async with self.tasks:
             self.tasks.create_task(self.open_long_flows())
+            if base_rate:
+                self.tasks.create_task(self.open_secondary_flows())
             await self.open_short_flows(base_rate, burst_rate)
 
 

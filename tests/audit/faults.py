@@ -11,10 +11,21 @@ from audit.region import BORDERS, CONTROLLERS, HOSTS
 from cluster.support.dev_cluster import wait_until
 
 RECOVERY_TIMEOUT = 60
+THROTTLE_STOP_DURATION, THROTTLE_RUN_DURATION = 0.05, 0.001
+
+
+def throttle_process(process_id, duration):
+    deadline = time.monotonic() + duration
+    while time.monotonic() < deadline:
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(THROTTLE_STOP_DURATION)
+        os.kill(process_id, signal.SIGCONT)
+        time.sleep(THROTTLE_RUN_DURATION)
 
 
 class FaultInjector:
-    def __init__(self, cluster, node_client, traffic, event_log):
+    def __init__(self, cluster, node_client, traffic, event_log, packet_path):
+        self.packet_path = packet_path
         self.cluster, self.node_client, self.traffic, self.event_log = cluster, node_client, traffic, event_log
         self.vms = {vm.interface: vm for vm in region.VMS}
         self.addresses = dict(region.ADDRESSES)
@@ -44,7 +55,11 @@ class FaultInjector:
 
     def start_vm(self, vm):
         self.event_log.append("client", client=self.traffic.start_vm(vm), vm=vm.name, gateway=vm.gateway, host=vm.host,
-                              address=self.addresses[vm.gateway], is_below_floor=vm.is_below_floor)
+                              address=self.addresses[vm.gateway], is_below_floor=vm.is_below_floor,
+                              has_flow_log=vm.gateway in self.packet_path.logged_gateways)
+
+    def build_gateway(self, name):
+        return region.build_gateway(name, self.addresses[name], self.packet_path)
 
     def resolve_node(self, node):
         if node != "leader":
@@ -68,6 +83,13 @@ class FaultInjector:
             yield
             if node in HOSTS:
                 self.wait_until_ready([node])
+
+    @contextlib.contextmanager
+    def keep_paused(self, node):
+        with self.record_disruption(node):
+            self.run_dev("pause", node)
+            yield
+            self.run_dev("resume", node)
 
     @contextlib.contextmanager
     def drop_underlay_packets(self, table, matches):
@@ -101,11 +123,35 @@ class FaultInjector:
             self.run_dev("start", node, "--disk", disk)
 
     def pause_node(self, node, duration):
-        node = self.resolve_node(node)
-        with self.record_disruption(node):
-            self.run_dev("pause", node)
+        with self.keep_paused(self.resolve_node(node)):
             time.sleep(duration)
-            self.run_dev("resume", node)
+
+    def pause_without_revocation(self, host, duration):
+        """No flow may end, because host_timeout is longer than the pause."""
+        if self.packet_path.has_reserved_ports() and duration > 1:
+            self.event_log.append("required_statistic", name="flows_opened_while_paused")
+        self.apply_manifest(settings=dict(host_timeout="1h"))
+        self.run_dev("pause", host)
+        with self.record_interval("paused_agent", node=host, clients=self.get_host_clients(host),
+                                  has_fast_path=self.packet_path.agent_fast_path == "on"):
+            time.sleep(duration)
+        self.run_dev("resume", host)
+        self.wait_until_ready([host])
+        self.apply_manifest(settings=dict(host_timeout=f"{region.HOST_TIMEOUT}s"))
+
+    def overload_agent(self, host, duration):
+        """Floods a port of `host` from the router, while the agent runs for about 2% of the time."""
+        def count_refusals():
+            return int(self.cluster.get_metric(host, "blocknat_agent_refusals_total", reason="overloaded"))
+
+        lease = min((lease for lease in self.cluster.get_json("get", "leases", "--host", host)["leases"]
+                     if lease["state"] == "leased"), key=lambda lease: lease["id"])
+        agent_pid, previous_count = self.cluster.get_nodes()[host]["pid"], count_refusals()
+        flood = self.traffic.spawn_module("router", "audit.flood", lease["address"], lease["first_port"])
+        throttle_process(agent_pid, duration)
+        flood.terminate()
+        flood.wait()
+        self.event_log.append("counter", name="overload_refusals", value=count_refusals() - previous_count)
 
     def partition_node(self, node, direction, duration):
         """Cuts `node` off from all other nodes. `direction` is in, out or both. The monitor still reaches it."""
@@ -117,6 +163,11 @@ class FaultInjector:
     def partition_from_controllers(self, node, direction, duration):
         """No flow may end: the borders still hear the host, or the border its peers."""
         with self.drop_underlay_packets(node, self.build_matches(node, CONTROLLERS, direction)):
+            time.sleep(duration)
+
+    def partition_border_from_host(self, border, host, direction, duration):
+        """No flow may end: `border` must relay the replies of `host` through another border."""
+        with self.drop_underlay_packets(border, self.build_matches(border, [host], direction)):
             time.sleep(duration)
 
     def freeze_lease_map(self, border, duration):
@@ -183,8 +234,8 @@ class FaultInjector:
         self.start_vm(vm)
         self.event_log.append("disruption", clients=[self.traffic.clients[vm.name]], start=start, end=start)
 
-    def swap_addresses(self):
-        """Exchanges the public addresses of two tenants in one change."""
+    def swap_addresses(self, paused_host=None, pause_duration=0):
+        """Exchanges the public addresses of two tenants in one change, which `paused_host` learns of late."""
         swapped = dict(blog=self.addresses["wiki"], wiki=self.addresses["blog"])
         self.addresses.update(swapped)
         clients = {self.traffic.clients[vm.name]: swapped[vm.gateway]
@@ -193,4 +244,16 @@ class FaultInjector:
             stack.enter_context(self.record_interval("disruption", clients=list(clients)))
             for client, address in clients.items():
                 stack.enter_context(self.record_interval("assignment", client=client, field="address", value=address))
-            self.apply_manifest(gateways=[region.build_gateway(*item) for item in swapped.items()])
+            with self.keep_paused(paused_host) if paused_host else contextlib.nullcontext():
+                self.apply_manifest(gateways=[self.build_gateway(name) for name in swapped])
+                time.sleep(pause_duration)
+            # --wait skips a disconnected host, unless the request names one of its VMs.
+            if vms := [region.build_vm(vm) for vm in self.vms.values() if vm.host == paused_host]:
+                self.apply_manifest(vms=vms)
+
+    def limit_ports(self, gateway, limit, duration):
+        clients = [self.traffic.clients[vm.name] for vm in self.vms.values() if vm.gateway == gateway]
+        self.apply_manifest(gateways=[self.build_gateway(gateway) | dict(max_ports_per_vm=limit)])
+        with self.record_interval("port_limit", clients=clients, limit=limit):
+            time.sleep(duration)
+        self.apply_manifest(gateways=[self.build_gateway(gateway)])

@@ -7,7 +7,7 @@ import math
 
 from audit.capture import ACK, RST, SYN
 from audit.payload import CONTROL_CLIENT, REQUEST_INTERVAL, Kind, Mode
-from audit.record import get_duration_outside, group_by, merge_intervals
+from audit.record import Binding, get_duration_outside, group_by, merge_intervals
 from audit.region import ADDRESSES, IDLE_TIMEOUT, REUSE_DELAY
 
 MAX_REPLY_LOSS = 2
@@ -79,14 +79,29 @@ def check_sources(record, statistics):
             yield binding.last_departure, f"{binding} is not on its gateway's address {expected}"
 
 
+def check_address_moves(record, statistics):
+    """An address serves another gateway only after every flow and hold of the previous one has expired."""
+    for address, bindings in group_by(record.bindings, lambda binding: binding.endpoint[0]).items():
+        expiry_times = {}  # By gateway.
+        for binding in bindings:
+            gateway = record.clients[binding.flow_id[0]].gateway
+            for previous in expiry_times.keys() - {gateway}:
+                statistics["address_moves"] += 1
+                if (remaining := expiry_times.pop(previous) - binding.first_arrival) > 0:
+                    yield binding.first_arrival, f"{gateway} used {address} of {previous} {remaining:.3f}s early"
+            expiry_times[gateway] = max(expiry_times.get(gateway, 0), binding.get_expiry_time())
+
+
 def check_tuple_reuse(record, statistics):
     """P2, S10: a tuple has one live flow, and passes to another VM only after the timeout and the hold."""
-    for bindings in group_by(record.bindings, lambda binding: (binding.protocol, binding.endpoint)).values():
+    for bindings in group_by(record.bindings, Binding.get_tuple).values():
         for previous, current in zip(bindings, bindings[1:]):
             client = previous.flow_id[0]
             min_gap = 0 if previous.protocol == "tcp" else IDLE_TIMEOUT
             if client != current.flow_id[0]:
                 statistics["tuples_reused_by_another_vm"] += 1
+                statistics["tuples_reused_within_a_host"] += (
+                    record.clients[client].host == record.clients[current.flow_id[0]].host)
                 min_gap += REUSE_DELAY
             gap = current.first_arrival - previous.last_departure
             if gap < min_gap:
@@ -97,13 +112,13 @@ def check_hold_restart(record, statistics):
     """S10: an inbound packet restarts a hold. Only without faults is it known to have reached the agent."""
     late_packets = group_by((packet for packet in record.server_packets if packet.is_outgoing and packet.tag
                              and packet.tag.kind == Kind.LATE_REPLY and packet.tag.mode == Mode.STREAM),
-                            lambda packet: (packet.protocol, packet.destination))
+                            lambda packet: (packet.protocol, packet.destination, packet.source))
     for interval in record.get_events("fault_free"):
         statistics["fault_free_streams"] += sum(
             interval.start < packets[0].time < interval.end - QUARANTINE for packets in late_packets.values())
         for binding in record.bindings:
             start, end = binding.first_arrival - REUSE_DELAY, binding.first_departure
-            earlier = [packet for packet in late_packets.get((binding.protocol, binding.endpoint), [])
+            earlier = [packet for packet in late_packets.get(binding.get_tuple(), [])
                        if packet.tag.client != binding.flow_id[0] and start < packet.time < end]
             # One packet may still be in transit, so the first of them must be a second old.
             if (interval.start < start and end < interval.end and earlier
@@ -128,8 +143,11 @@ def find_loss_intervals(packets):
         yield request_times[0], request_times[-1]
 
 
-def get_excluded_intervals(record):
-    return merge_intervals(record.stalls + [(event.start, event.end) for event in record.get_events("border_outage")])
+def get_excluded_intervals(record, client=None):
+    """Returns the stalls, the outages of all borders, and the pauses of the agent of `client`."""
+    events = record.get_events("border_outage") + [
+        event for event in record.get_events("paused_agent") if client in event.clients]
+    return merge_intervals(record.stalls + [(event.start, event.end) for event in events])
 
 
 def get_idle_time(packets):
@@ -140,7 +158,7 @@ def get_idle_time(packets):
 
 def check_flow_survival(record, statistics):
     """P4: an established flow keeps its public endpoint, gets no error, and loses at most 2 s of replies."""
-    excluded_intervals = get_excluded_intervals(record)
+    excluded_intervals = {client: get_excluded_intervals(record, client) for client in record.clients}
     for flow in record.flows:
         # is_established is set by the first payload, but P4 covers a TCP flow from its SYN-ACK.
         is_tcp_timeout = flow.protocol == "tcp" and flow.outcome == "timeout"
@@ -157,7 +175,7 @@ def check_flow_survival(record, statistics):
             elif len(bindings := record.flow_bindings[flow.client, flow.port]) > 1:
                 yield bindings[1].first_arrival, f"an established flow changed its public endpoint: {bindings}"
         for start, end in find_loss_intervals(packets):
-            loss = get_duration_outside(start, min(end, deadline), excluded_intervals)
+            loss = get_duration_outside(start, min(end, deadline), excluded_intervals[flow.client])
             statistics["max_reply_loss_ms"] = max(statistics["max_reply_loss_ms"], round(loss * 1000))
             if loss > MAX_REPLY_LOSS:
                 yield start, f"{loss:.2f}s of lost replies in {flow}"
@@ -165,7 +183,7 @@ def check_flow_survival(record, statistics):
 
 def check_refusals(record, statistics):
     """P5: a new connection is established, or its socket reports the documented error."""
-    excluded_intervals = get_excluded_intervals(record)
+    exclusions = {client: get_excluded_intervals(record, client) for client in record.clients}
     for flow in record.flows:
         if flow.outcome == "refused":
             statistics[f"refused_{flow.protocol}"] += 1
@@ -176,7 +194,7 @@ def check_refusals(record, statistics):
                                 if packet.is_outgoing and packet.time < flow.end
                                 and (flow.protocol != "tcp" or packet.flags & SYN)), default=flow.end)
             if (flow.outcome != "timeout"
-                    or get_duration_outside(flow.start, last_attempt, excluded_intervals) > MAX_REPLY_LOSS):
+                    or get_duration_outside(flow.start, last_attempt, exclusions[flow.client]) > MAX_REPLY_LOSS):
                 yield flow.start, f"neither a reply nor a refusal: {flow}"
 
 

@@ -3,7 +3,7 @@
 import bisect
 
 from audit.record import get_duration_outside, group_by
-from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS, IDLE_TIMEOUT, REUSE_DELAY
+from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS
 
 MAX_CONVERGENCE_TIME = 10
 MAX_REPLICA_LAG = 2
@@ -72,8 +72,7 @@ def check_block_reuse(record, statistics):
             statistics["blocks_reused_by_another_host"] += 1
             if (remaining := holders.pop(previous_host) - binding.first_arrival) > 0:
                 yield binding.first_arrival, f"{host} used a block of {previous_host} {remaining:.3f}s early: {binding}"
-        expiry_time = binding.last_departure + REUSE_DELAY + (0 if binding.protocol == "tcp" else IDLE_TIMEOUT)
-        holders[host] = max(holders.get(host, 0), expiry_time)
+        holders[host] = max(holders.get(host, 0), binding.get_expiry_time())
 
 
 def check_lease_uniqueness(record, statistics):
@@ -145,5 +144,5 @@ def check_flow_log(record, statistics):
         names = [entry.vm for entry in entries.get((binding.protocol, "{}:{}".format(*binding.endpoint), port), [])]
         if record.clients[client].vm in names:
             statistics["logged_flows"] += 1
-        elif binding.first_departure > start and not has_gap:
+        elif binding.first_departure > start and not has_gap and record.clients[client].has_flow_log:
             yield binding.first_departure, f"the flow log has the VMs {names} for {binding}"

@@ -8,6 +8,7 @@ MAGIC = b"AUDIT1"
 TAG_FORMAT = struct.Struct("!6sHHIBB")
 SERVER_ADDRESS = "198.51.100.1"
 SERVER_PORT = 7000
+SECONDARY_PORTS = range(7100, 7164)  # Destinations with which a host often has no flow or hold.
 UNSOLICITED_ADDRESS = "198.51.100.8"
 REQUEST_INTERVAL = 0.1
 CONTROL_CLIENT = 0  # Runs on the router, so its flows bypass the NAT.

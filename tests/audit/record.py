@@ -12,6 +12,7 @@ import typing
 
 from audit.capture import ACK, SYN, read_capture
 from audit.payload import CONTROL_CLIENT, Kind
+from audit.region import IDLE_TIMEOUT, REUSE_DELAY
 
 MIN_STALL = 0.3  # The control client gets a reply at least every 100 ms on an idle machine.
 
@@ -43,9 +44,17 @@ class Binding:
     flow_id: tuple
     protocol: str
     endpoint: tuple
+    destination: tuple
     first_departure: float  # From the VM.
     last_departure: float
     first_arrival: float  # At the server.
+
+    def get_tuple(self):
+        return self.protocol, self.endpoint, self.destination
+
+    def get_expiry_time(self):
+        """Returns the earliest time at which the flow's hold can end."""
+        return self.last_departure + REUSE_DELAY + (0 if self.protocol == "tcp" else IDLE_TIMEOUT)
 
 
 class EventLog:
@@ -108,8 +117,8 @@ class Record:
         for packet in self.server_packets:
             if not packet.is_outgoing and (departure := departures.get(get_packet_identity(packet))):
                 flow_id, time = departure
-                binding = bindings.setdefault((flow_id, packet.source),
-                                              Binding(flow_id, packet.protocol, packet.source, time, time, packet.time))
+                binding = bindings.setdefault((flow_id, packet.source), Binding(
+                    flow_id, packet.protocol, packet.source, packet.destination, time, time, packet.time))
                 binding.last_departure = max(binding.last_departure, time)
         return list(bindings.values())
 

@@ -15,6 +15,22 @@ BLOCK_SIZES = {"shop": 64, "blog": 1024, "wiki": 1024, "markers": 16}
 ADDRESSES = {"shop": "203.0.113.1", "blog": "203.0.113.2", "wiki": "203.0.113.3", "markers": "203.0.113.4"}
 
 
+class PacketPath(typing.NamedTuple):
+    agent_fast_path: str
+    border_fast_path: str
+    logged_gateways: tuple  # A gateway with flow_log gets no reserved ports, so the daemon opens all its flows.
+
+    def has_reserved_ports(self):
+        return self.agent_fast_path == "on" and "shop" not in self.logged_gateways
+
+
+PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),
+                "off": PacketPath("off", "off", tuple(ADDRESSES)),
+                "logged": PacketPath("on", "on", tuple(ADDRESSES)),
+                "agents": PacketPath("on", "off", ("wiki",)),
+                "borders": PacketPath("off", "on", ("wiki",))}
+
+
 class Vm(typing.NamedTuple):
     interface: str
     gateway: str
@@ -39,10 +55,11 @@ VMS = [Vm("shop-0", "shop", "host-0", "10.0.0.5", 5, 300, False),
        Vm("wiki-0", "wiki", "host-2", "10.0.0.5", 50, 50, True)]
 
 
-def build_gateway(name, address):
+def build_gateway(name, address, packet_path):
     return dict(name=name, addresses=[address], block_size=BLOCK_SIZES[name], min_ports_per_vm=BLOCK_SIZES[name],
                 reuse_delay=f"{REUSE_DELAY}s", udp_timeout=f"{IDLE_TIMEOUT}s", icmp_timeout=f"{IDLE_TIMEOUT}s",
-                tcp_transitory_timeout="5s", tcp_established_timeout="20s", flow_log=True)
+                tcp_transitory_timeout="5s", tcp_established_timeout="20s",
+                flow_log=name in packet_path.logged_gateways)
 
 
 def build_vm(vm):
@@ -56,6 +73,6 @@ def build_idle_vm(gateway, index):
                 interface=f"udp:127.0.0.1:{7420 + list(ADDRESSES).index(gateway)}/{index + 1}")
 
 
-def build_manifest():
+def build_manifest(packet_path):
     return dict(settings=dict(host_timeout=f"{HOST_TIMEOUT}s"), vms=[build_vm(vm) for vm in VMS],
-                gateways=[build_gateway(name, address) for name, address in ADDRESSES.items()])
+                gateways=[build_gateway(name, address, packet_path) for name, address in ADDRESSES.items()])

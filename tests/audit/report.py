@@ -3,9 +3,9 @@
 import collections
 import dataclasses
 
-from audit import flow_checks, lease_checks
+from audit import agent_checks, flow_checks, lease_checks
 
-CHECKS = {name: function for module in (flow_checks, lease_checks)
+CHECKS = {name: function for module in (agent_checks, flow_checks, lease_checks)
           for name, function in vars(module).items() if name.startswith("check_")}
 # A run in which one of these is zero has not exercised a promise, and fails.
 REQUIRED_STATISTICS = ["delivered_packets", "delivered_fragments", "unsolicited_packets", "protected_flows",
@@ -19,9 +19,10 @@ class Report:
     violations: dict  # {check name: [(time, message)]}, for the checks that failed.
     statistics: collections.Counter
     faults: list
+    required_statistics: list
 
     def get_missing_statistics(self):
-        return [name for name in REQUIRED_STATISTICS if not self.statistics[name]]
+        return [name for name in self.required_statistics if not self.statistics[name]]
 
     def is_success(self):
         return not self.violations and not self.get_missing_statistics()
@@ -40,6 +41,9 @@ class Report:
 
 def check_record(record):
     statistics = collections.Counter(stall_ms=round(1000 * sum(end - start for start, end in record.stalls)))
+    for event in record.get_events("counter"):
+        statistics[event.name] += event.value
     results = {name: sorted(check(record, statistics)) for name, check in CHECKS.items()}
     return Report({name: violations for name, violations in results.items() if violations}, statistics,
-                  record.get_events("fault"))
+                  record.get_events("fault"),
+                  REQUIRED_STATISTICS + [event.name for event in record.get_events("required_statistic")])

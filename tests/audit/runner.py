@@ -30,13 +30,14 @@ def write_agent_options(output_directory, options):
 
 
 class AuditRun:
-    def __init__(self, cluster, output_directory, seed):
+    def __init__(self, cluster, output_directory, seed, packet_path):
+        self.packet_path = packet_path
         self.cluster, self.output_directory, self.random = cluster, output_directory, random.Random(seed)
         self.event_log = EventLog(output_directory)
         self.node_client = NodeClient(cluster)
         self.monitor = Monitor(cluster, self.node_client, self.event_log)
         self.traffic = Traffic(cluster, output_directory, seed)
-        self.injector = FaultInjector(cluster, self.node_client, self.traffic, self.event_log)
+        self.injector = FaultInjector(cluster, self.node_client, self.traffic, self.event_log, packet_path)
 
     def inject_fault(self, fault):
         delay, method, *arguments = fault
@@ -54,12 +55,14 @@ class AuditRun:
                        or self.injector.wait_until_ready([border]), RECOVERY_TIMEOUT, f"P5: convergence of {border}")
         self.injector.wait_until_ready(CONTROLLERS + BORDERS + HOSTS)
 
-    def verify_packet_path(self, fast_path):
-        for nodes in (HOSTS, BORDERS):
-            def count_packets():
-                return sum(self.cluster.get_metric(node, "blocknat_fast_path_packets_total") for node in nodes)
-
-            wait_until(lambda: (count_packets() > 0) == (fast_path == "on"), description=f"--fast-path {fast_path}")
+    def verify_packet_path(self):
+        path = self.packet_path
+        for nodes, metric, is_expected in [
+                (HOSTS, "blocknat_fast_path_packets_total", path.agent_fast_path == "on"),
+                (BORDERS, "blocknat_fast_path_packets_total", path.border_fast_path == "on"),
+                (HOSTS, "blocknat_fast_path_opened_flows_total", path.has_reserved_ports())]:
+            wait_until(lambda: any(self.cluster.get_metric(node, metric) for node in nodes) == is_expected,
+                       description=f"{metric} of {nodes} on {path}")
 
     def record_lookups(self, bindings):
         for binding in self.random.sample(bindings, LOOKUP_COUNT):
@@ -69,17 +72,17 @@ class AuditRun:
                                              f"{tolerance_ms}ms", "--at", departure.isoformat(timespec="milliseconds"))
             self.event_log.append("lookup", client=binding.flow_id[0], response=response)
 
-    def start_idle_vms(self, fast_path):
+    def start_idle_vms(self):
         """Only attached VMs get leases. Attaching these needs --link, which excludes the fast path on their host."""
         write_agent_options(self.output_directory, {"link": "127.0.0.1:7419"})
         self.injector.run_dev("kill", region.IDLE_HOST)
         self.injector.run_dev("start", region.IDLE_HOST)
         self.injector.wait_until_ready([region.IDLE_HOST])
-        write_agent_options(self.output_directory, {"fast-path": fast_path})
+        write_agent_options(self.output_directory, {"fast-path": self.packet_path.agent_fast_path})
         self.injector.apply_manifest(vms=[region.build_idle_vm("shop", index) for index in range(region.IDLE_VM_COUNT)])
 
-    def run_schedule(self, schedule, fast_path):
-        self.start_idle_vms(fast_path)
+    def run_schedule(self, schedule):
+        self.start_idle_vms()
         self.injector.run_dev("save-disk", *CONTROLLERS, *BORDERS, *HOSTS)
         self.injector.wait_until_ready(CONTROLLERS + BORDERS + HOSTS)
         with self.monitor.run_threads():
@@ -87,7 +90,7 @@ class AuditRun:
             for vm in region.VMS:
                 self.injector.start_vm(vm)
             time.sleep(WARM_UP_DURATION)
-            self.verify_packet_path(fast_path)
+            self.verify_packet_path()
             for faults in schedule:
                 with self.injector.record_interval("round"):
                     self.run_round(faults)
@@ -96,6 +99,8 @@ class AuditRun:
         for node in CONTROLLERS:
             self.event_log.append("final_read", node=node, time=time.time(), names=[
                 vm["name"] for vm in self.node_client.list_items(node, "vms", gateway="markers")])
+        self.event_log.append("counter", name="kernel_opened_flows", value=int(sum(
+            self.cluster.get_metric(host, "blocknat_fast_path_opened_flows_total") for host in HOSTS)))
         for path in self.cluster.directory.glob("dev-cluster/disks/host-?/flows.jsonl"):
             complete_lines = path.read_text().rpartition("\n")[0]
             (self.output_directory / f"flow-log-{path.parent.name}.jsonl").write_text(complete_lines)
@@ -105,18 +110,18 @@ class AuditRun:
         return record
 
 
-def record_run(schedule, fast_path, seed, output_directory):
+def record_run(schedule, packet_path, seed, output_directory):
     """Returns the Record, whose files and the nodes' logs stay in `output_directory`."""
     output_directory.mkdir(parents=True)
     manifest_path = output_directory / "region.json"
-    manifest_path.write_text(json.dumps(region.build_manifest()))
+    manifest_path.write_text(json.dumps(region.build_manifest(packet_path)))
     with tempfile.TemporaryDirectory(prefix="blocknat-audit-") as cluster_directory:
         cluster = DevCluster(cluster_directory)
         try:
-            options_path = write_agent_options(output_directory, {"fast-path": fast_path})
+            options_path = write_agent_options(output_directory, {"fast-path": packet_path.agent_fast_path})
             cluster.start("--hosts", len(HOSTS) + 1, "-f", manifest_path, f"--agent-argument=--config={options_path}",
-                          f"--border-argument=--fast-path={fast_path}")
-            return AuditRun(cluster, output_directory, seed).run_schedule(schedule, fast_path)
+                          f"--border-argument=--fast-path={packet_path.border_fast_path}")
+            return AuditRun(cluster, output_directory, seed, packet_path).run_schedule(schedule)
         finally:
             cluster.stop()
             shutil.copytree(cluster.log_directory, output_directory / "logs")

@@ -37,6 +37,20 @@ SCHEDULES = {
         [(0, "swap_addresses"), (0, "replace_vm", "shop-3"), (0, "freeze_lease_map", "border-1", 5)],
         [(0, "migrate_vm", "shop-0"), (0, "drain_border", "border-2", 3), (1, "hand_over_agent", "host-2")],
     ],
+    "reservations": [
+        [(0, "pause_without_revocation", "host-0", 7)],
+        [(0, "limit_ports", "shop", 80, 5), (2, "hand_over_agent", "host-0")],
+        [(0, "pause_without_revocation", "host-1", 3)],
+        [(0, "swap_addresses", "host-0", 8)],
+    ],
+    "degradation": [
+        [(0, "partition_border_from_host", "border-0", "host-0", "both", 4),
+         (0, "partition_border_from_host", "border-1", "host-1", "out", 4),
+         (0, "partition_border_from_host", "border-2", "host-2", "in", 4)],
+        [(0, "partition_border_from_host", "border-1", "host-0", "out", 4),
+         (0, "partition_border_from_host", "border-2", "host-1", "both", 4)],
+        [(0, "overload_agent", "host-1", 7)],
+    ],
 }
 
 
@@ -67,9 +81,12 @@ def draw_round(generator):
     tiers = [[*draw_node_faults(choose(["leader", choose(CONTROLLERS)])), draw_restart(CONTROLLERS, controller_disk),
               draw_restart(CONTROLLERS, controller_disk), ("drop_control_packets", 20, draw_duration())],
              [*draw_node_faults(border), draw_restart(BORDERS, border_disk), draw_control_partition(border),
-              ("freeze_lease_map", border, draw_duration()), ("drain_border", border, draw_duration())],
+              ("freeze_lease_map", border, draw_duration()), ("drain_border", border, draw_duration()),
+              ("partition_border_from_host", border, choose(HOSTS), choose(["in", "out", "both"]), draw_duration())],
              [*draw_node_faults(host), *draw_node_faults(host), draw_control_partition(host),
-              ("hand_over_agent", host), ("migrate_vm", vm), ("replace_vm", vm), ("swap_addresses",)]]
+              ("hand_over_agent", host), ("migrate_vm", vm), ("replace_vm", vm), ("swap_addresses",),
+              ("swap_addresses", host, draw_duration()),
+              ("pause_without_revocation", host, draw_duration()), ("limit_ports", "shop", 80, draw_duration())]]
     return [(round(generator.uniform(0, 2), 1), *choose(tier)) for tier in generator.sample(tiers, choose([2, 3]))]
 
 

@@ -2,16 +2,18 @@
 
 import asyncio
 import contextlib
+import functools
 import random
 import socket
 import struct
 import sys
 
-from audit.payload import (SERVER_ADDRESS, SERVER_PORT, TAG_FORMAT, UNSOLICITED_ADDRESS, Kind, Mode, encode_payload,
-                           find_tag)
+from audit.payload import (SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, TAG_FORMAT, UNSOLICITED_ADDRESS, Kind, Mode,
+                           encode_payload, find_tag)
 from audit.region import IDLE_TIMEOUT, REUSE_DELAY
 
 SO_RCVBUFFORCE = 33
+LISTENING_PORTS = [SERVER_PORT, *SECONDARY_PORTS]
 STREAM_INTERVAL = 0.25
 STREAM_PACKET_COUNT = 32
 
@@ -62,16 +64,19 @@ async def serve_connection(reader, writer):
             pending = pending[size:]
 
 
-class Server:
-    # The endpoint that the clients contact, then two that differ from it in only the address or the port.
-    ENDPOINTS = [(SERVER_ADDRESS, SERVER_PORT), (UNSOLICITED_ADDRESS, SERVER_PORT), (SERVER_ADDRESS, SERVER_PORT + 1)]
+def get_endpoints(port):
+    """Returns the endpoint that the clients contact, then two that differ from it in only the address or the port."""
+    return [(SERVER_ADDRESS, port), (UNSOLICITED_ADDRESS, port), (SERVER_ADDRESS, port + 1000)]
 
+
+class Server:
     def __init__(self, seed):
         self.random = random.Random(seed)
-        self.udp_sockets = [open_socket(socket.SOCK_DGRAM, 0, endpoint) for endpoint in self.ENDPOINTS]
-        self.tcp_sockets = [open_socket(socket.SOCK_RAW, socket.IPPROTO_TCP, endpoint) for endpoint in self.ENDPOINTS]
-        self.icmp_sockets = [open_socket(socket.SOCK_RAW, socket.IPPROTO_ICMP, endpoint)
-                             for endpoint in self.ENDPOINTS[:2]]
+        self.udp_sockets = {port: [open_socket(socket.SOCK_DGRAM, 0, endpoint) for endpoint in get_endpoints(port)]
+                            for port in LISTENING_PORTS}
+        endpoints = get_endpoints(SERVER_PORT)
+        self.tcp_sockets = [open_socket(socket.SOCK_RAW, socket.IPPROTO_TCP, endpoint) for endpoint in endpoints]
+        self.icmp_sockets = [open_socket(socket.SOCK_RAW, socket.IPPROTO_ICMP, endpoint) for endpoint in endpoints[:2]]
 
     def send_extra_packets(self, tag, send, endpoint_count, late_payload):
         """`send(endpoint_index, payload)` sends one packet to the public endpoint of the flow of `tag`."""
@@ -92,8 +97,8 @@ class Server:
             late_payload = encode_payload(tag._replace(kind=Kind.LATE_REPLY), len(data))
             self.send_extra_packets(tag, send, endpoint_count, late_payload)
 
-    def handle_udp(self, data, peer):
-        self.answer_datagram(data, lambda index, payload: self.udp_sockets[index].sendto(payload, peer), 3)
+    def handle_udp(self, sockets, data, peer):
+        self.answer_datagram(data, lambda index, payload: sockets[index].sendto(payload, peer), 3)
 
     def handle_icmp(self, data, peer):
         message_type, identifier = struct.unpack_from("!B3xH", data, 20)
@@ -103,10 +108,10 @@ class Server:
 
     def handle_tcp(self, data, peer):
         """Sends unsolicited SYNs, and late duplicates of the segment with which the kernel answers."""
-        port, sequence, acknowledgment = struct.unpack_from("!H2xII", data, 20)
+        port, server_port, sequence, acknowledgment = struct.unpack_from("!HHII", data, 20)
 
         def send(index, payload):
-            segment = build_segment(self.ENDPOINTS[index], (peer[0], port), acknowledgment, sequence,
+            segment = build_segment(get_endpoints(server_port)[index], (peer[0], port), acknowledgment, sequence,
                                     0x02 if index else 0x18, payload)
             self.tcp_sockets[index].sendto(segment, peer)
 
@@ -116,9 +121,12 @@ class Server:
 
     async def run(self):
         loop = asyncio.get_running_loop()
-        loop.add_reader(self.udp_sockets[0], drain_socket, self.udp_sockets[0], self.handle_udp)
+        for sockets in self.udp_sockets.values():
+            loop.add_reader(sockets[0], drain_socket, sockets[0], functools.partial(self.handle_udp, sockets))
         loop.add_reader(self.icmp_sockets[0], drain_socket, self.icmp_sockets[0], self.handle_icmp)
         loop.add_reader(self.tcp_sockets[0], drain_socket, self.tcp_sockets[0], self.handle_tcp)
+        for port in SECONDARY_PORTS:
+            await asyncio.start_server(serve_connection, SERVER_ADDRESS, port)
         await (await asyncio.start_server(serve_connection, SERVER_ADDRESS, SERVER_PORT, backlog=4096)).serve_forever()
 
 

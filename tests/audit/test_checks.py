@@ -25,7 +25,7 @@ class RecordBuilder:
         self.record = Record([], [], {1: [], 2: []}, [], [])
         for client in (1, 2):
             self.add_event("client", client=client, vm=f"vm-{client}", gateway="shop", host=f"host-{client}",
-                           address=PUBLIC_ADDRESS, is_below_floor=client == 1)
+                           address=PUBLIC_ADDRESS, is_below_floor=client == 1, has_flow_log=True)
             self.add_flow(client, 2000, 1024 * client, 100)
         self.add_flow(1, 2001, 1025, 100, protocol="tcp")
         for time in (100, 103):
@@ -95,6 +95,19 @@ class RecordBuilder:
             self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1024), tag=build_tag(Kind.LATE_REPLY, mode=Mode.STREAM))
         return self.add_event("fault_free", start=90, end=120)
 
+    def add_pause(self, start, end, client=1, has_fast_path=True):
+        return self.add_event("paused_agent", node=f"host-{client}", clients=[client], start=start, end=end,
+                              has_fast_path=has_fast_path)
+
+    def add_delayed_reply(self, delay):
+        public = (PUBLIC_ADDRESS, 1024)
+        self.add_request(1, 2000, public, 101, tag=build_tag(Kind.REQUEST))
+        self.add_server_packet(101.1, True, public, tag=build_tag(Kind.REPLY))
+        return self.add_delivery(1, 2000, 101.1 + delay, tag=build_tag(Kind.REPLY))
+
+    def add_limited_flow(self, start):
+        return self.add_event("port_limit", clients=[1], limit=1, start=101, end=110).add_flow(1, 2002, 1026, start)
+
     def add_lookup(self, tenant, vm):
         leases = [dict(tenant=tenant, candidate_vms=[dict(name=vm)])]
         return self.add_event("lookup", client=1, response=dict(complete=True, leases=leases))
@@ -141,6 +154,8 @@ VIOLATIONS = {
         1, 2002, 1024, 101, address=ADDRESSES["blog"])),
     "address_after_its_move": ("check_sources", lambda builder: builder.add_event(
         "assignment", client=1, field="address", value=ADDRESSES["blog"], start=98, end=99)),
+    "address_of_two_gateways": ("check_address_moves", lambda builder: builder.add_event(
+        "client", client=2, gateway="blog")),
     "tuple_of_a_live_flow": ("check_tuple_reuse", lambda builder: builder.add_flow(1, 2002, 1024, 101.9)),
     "held_udp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9)),
     "held_tcp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1025, 101.9, "tcp")),
@@ -160,6 +175,13 @@ VIOLATIONS = {
     "refusal_below_floor": ("check_floors", lambda builder: builder.add_result(1, 3000, 100, 100.1, "refused")),
     "dead_agent_forwards": ("check_dead_agents", lambda builder: builder.add_event(
         "dead_node", node="host-1", clients=[1], start=99, end=101)),
+    "expired_reservation": ("check_paused_flow_creation", lambda builder: builder.add_pause(95.9, 101)),
+    "paused_fast_path_drops": ("check_paused_forwarding", lambda builder: builder.add_lossy_flow(21).add_pause(
+        100.2, 104)),
+    "loss_during_pause_of_another_host": ("check_flow_survival", lambda builder: builder.add_lossy_flow(21).add_pause(
+        100.2, 104, client=2)),
+    "old_queued_reply": ("check_transit_time", lambda builder: builder.add_delayed_reply(4.1)),
+    "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(103.9)),
     "slow_convergence": ("check_convergence", lambda builder: builder.add_repair(10.1)),
     "border_lacks_lease": ("check_convergence", lambda builder: builder.add_repair(2, [])),
     "border_keeps_lease": ("check_convergence", lambda builder: builder.add_repair(
@@ -195,6 +217,11 @@ PERMITTED_CHANGES = {
     "loss_during_stall": lambda builder: builder.add_lossy_flow(25).add_server_packet(
         101, False, SERVER, tag=build_tag(Kind.REQUEST, CONTROL_CLIENT)).add_server_packet(
         102, True, SERVER, tag=build_tag(Kind.REPLY, CONTROL_CLIENT)),
+    "flow_on_reserved_port": lambda builder: builder.add_pause(96.1, 101),
+    "loss_during_user_space_pause": lambda builder: builder.add_lossy_flow(30).add_pause(
+        100.2, 104, has_fast_path=False),
+    "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
+    "port_after_hold_at_limit": lambda builder: builder.add_limited_flow(104.1),
     "refusal_above_floor": lambda builder: builder.add_result(2, 3000, 100, 100.1, "refused"),
     "convergence": lambda builder: builder.add_repair(9.8),
     "write_and_lookup": lambda builder: builder.add_write(["marker"]).add_lookup("shop", "vm-1"),

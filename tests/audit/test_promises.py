@@ -2,6 +2,7 @@
 
 import pytest
 
+from audit.region import PACKET_PATHS
 from audit.report import check_record
 from audit.runner import record_run
 from audit.schedules import SCHEDULES
@@ -13,7 +14,7 @@ from cluster.support.dev_cluster import can_create_namespaces
 def test_promises_hold_under_faults(schedule_name, fast_path, tmp_path):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces requires root")
-    report = check_record(record_run(SCHEDULES[schedule_name], fast_path, 1, tmp_path / "record"))
+    report = check_record(record_run(SCHEDULES[schedule_name], PACKET_PATHS[fast_path], 1, tmp_path / "record"))
     print(report)
     if not report.is_success():
         pytest.fail(f"the record in {tmp_path / 'record'} failed the audit: see the captured output", pytrace=False)

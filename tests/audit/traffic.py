@@ -23,11 +23,13 @@ class Traffic:
         self.processes = {}  # By namespace, as are the captures.
         self.captures = {}
 
-    def start_module(self, namespace, module, *arguments, **options):
+    def spawn_module(self, namespace, module, *arguments, **options):
         prefix = SERVER_PREFIX if namespace == "internet" else []
-        self.processes[namespace] = self.cluster.spawn_in(
-            namespace, *prefix, "env", f"PYTHONPATH={TESTS_DIRECTORY}", sys.executable, "-m", module,
-            *arguments, self.seed, **options)
+        return self.cluster.spawn_in(namespace, *prefix, "env", f"PYTHONPATH={TESTS_DIRECTORY}", sys.executable, "-m",
+                                     module, *arguments, **options)
+
+    def start_module(self, namespace, module, *arguments, **options):
+        self.processes[namespace] = self.spawn_module(namespace, module, *arguments, self.seed, **options)
 
     def set_ipv4_option(self, namespace, name, value):
         self.cluster.run_in(namespace, "tee", f"/proc/sys/net/ipv4/{name}", input=value)

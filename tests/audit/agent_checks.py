@@ -1,0 +1,71 @@
+"""Checks of the limits on paused, overloaded and reconfigured daemons, with the signature of those in flow_checks."""
+
+from audit.flow_checks import MAX_REPLY_LOSS, find_loss_intervals, get_excluded_intervals, get_idle_time
+from audit.payload import Kind, Mode
+from audit.record import get_duration_outside, group_by
+
+RESERVATION_LIFETIME = 4
+MAX_ROUND_TRIP_TIME = 4
+
+
+def check_paused_flow_creation(record, statistics):
+    """A paused agent's kernel opens flows only on ports that were reserved in the last 4 s."""
+    for pause in record.get_events("paused_agent"):
+        for binding in record.bindings:
+            if (binding.flow_id[0] in pause.clients and pause.start < binding.first_departure
+                    and binding.first_arrival < pause.end):
+                statistics["flows_opened_while_paused"] += 1
+                if binding.first_departure > pause.start + RESERVATION_LIFETIME:
+                    yield binding.first_departure, f"the paused {pause.node} used an expired reservation: {binding}"
+
+
+def check_paused_forwarding(record, statistics):
+    """The fast path of a paused agent that is not revoked continues to forward TCP and UDP flows."""
+    excluded_intervals = get_excluded_intervals(record)
+    for pause in (event for event in record.get_events("paused_agent") if event.has_fast_path):
+        for flow in record.flows:
+            if flow.client not in pause.clients or flow.mode != Mode.LONG or flow.protocol == "icmp":
+                continue
+            packets = record.flow_packets.get((flow.client, flow.port), [])
+            statistics["flows_of_paused_agents"] += flow.is_established and flow.start < pause.start < flow.end
+            for start, end in find_loss_intervals(packets):
+                start, end = max(start, pause.start), min(end, pause.end, get_idle_time(packets))
+                if (loss := get_duration_outside(start, end, excluded_intervals)) > MAX_REPLY_LOSS:
+                    yield start, f"{loss:.2f}s of lost replies on the paused {pause.node} in {flow}"
+
+
+def get_first_times(packets, is_outgoing):
+    """Returns {tag: time} of the UDP and ICMP requests and replies, each of which is sent once."""
+    return {packet.tag: packet.time for packet in reversed(packets)
+            if packet.is_outgoing == is_outgoing and packet.protocol != "tcp" and not packet.is_error
+            and packet.tag and packet.tag.kind in (Kind.REQUEST, Kind.REPLY)}
+
+
+def check_transit_time(record, statistics):
+    """P1: a request and its reply spend at most 4 s inside the NAT. Stalls are not excluded."""
+    server_arrivals, server_departures = (get_first_times(record.server_packets, flag) for flag in (False, True))
+    for packets in record.client_packets.values():
+        arrivals = get_first_times(packets, False)
+        for request, departure in get_first_times(packets, True).items():
+            reply = request._replace(kind=Kind.REPLY)
+            duration = server_arrivals.get(request, departure) - departure
+            if reply in arrivals and reply in server_departures:
+                duration += arrivals[reply] - server_departures[reply]
+            statistics["max_transit_ms"] = max(statistics["max_transit_ms"], round(duration * 1000))
+            if duration > MAX_ROUND_TRIP_TIME:
+                yield departure, f"{request} and its reply spent {duration:.2f}s inside the NAT"
+
+
+def check_port_limit(record, statistics):
+    """A VM with max_ports_per_vm open or held ports toward a destination gets no further one, reserved or not."""
+    groups = group_by(record.bindings, lambda binding: (binding.flow_id[0], binding.protocol, binding.destination))
+    for event in record.get_events("port_limit"):
+        for bindings in (bindings for key, bindings in groups.items() if key[0] in event.clients):
+            for binding in bindings:
+                if not event.start < binding.first_departure <= binding.first_arrival < event.end:
+                    continue
+                statistics["flows_under_port_limit"] += 1
+                occupied = {other.endpoint for other in bindings if other.first_arrival < binding.first_departure
+                            and other.get_expiry_time() > binding.first_arrival}
+                if binding.endpoint not in occupied and len(occupied) >= event.limit:
+                    yield binding.first_departure, f"{len(occupied)} ports in use, limit={event.limit}: {binding}"
