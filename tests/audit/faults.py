@@ -128,8 +128,6 @@ class FaultInjector:
 
     def pause_without_revocation(self, host, duration):
         """No flow may end, because host_timeout is longer than the pause."""
-        if self.packet_path.has_reserved_ports() and duration > 1:
-            self.event_log.append("required_statistic", name="flows_opened_while_paused")
         self.apply_manifest(settings=dict(host_timeout="1h"))
         self.run_dev("pause", host)
         with self.record_interval("paused_agent", node=host, clients=self.get_host_clients(host),

@@ -19,10 +19,9 @@ class Report:
     violations: dict  # {check name: [(time, message)]}, for the checks that failed.
     statistics: collections.Counter
     faults: list
-    required_statistics: list
 
     def get_missing_statistics(self):
-        return [name for name in self.required_statistics if not self.statistics[name]]
+        return [name for name in REQUIRED_STATISTICS if not self.statistics[name]]
 
     def is_success(self):
         return not self.violations and not self.get_missing_statistics()
@@ -45,5 +44,4 @@ def check_record(record):
         statistics[event.name] += event.value
     results = {name: sorted(check(record, statistics)) for name, check in CHECKS.items()}
     return Report({name: violations for name, violations in results.items() if violations}, statistics,
-                  record.get_events("fault"),
-                  REQUIRED_STATISTICS + [event.name for event in record.get_events("required_statistic")])
+                  record.get_events("fault"))

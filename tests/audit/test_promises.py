@@ -18,3 +18,5 @@ def test_promises_hold_under_faults(schedule_name, fast_path, tmp_path):
     print(report)
     if not report.is_success():
         pytest.fail(f"the record in {tmp_path / 'record'} failed the audit: see the captured output", pytrace=False)
+    if (schedule_name, fast_path) == ("reservations", "on"):
+        assert report.statistics["flows_opened_while_paused"] > 0
