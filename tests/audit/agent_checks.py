@@ -2,7 +2,8 @@
 
 from audit.flow_checks import MAX_REPLY_LOSS, find_loss_intervals, get_excluded_intervals, get_idle_time
 from audit.payload import Kind, Mode
-from audit.record import get_duration_outside, group_by
+from audit.record import get_duration_outside, group_by, merge_intervals
+from audit.region import CONTROLLERS
 
 RESERVATION_LIFETIME = 4
 MAX_ROUND_TRIP_TIME = 4
@@ -41,6 +42,13 @@ def get_first_times(packets, is_outgoing):
             and packet.tag and packet.tag.kind in (Kind.REQUEST, Kind.REPLY)}
 
 
+def get_transit_time(record, entry_time, exit_time):
+    """Excludes a pause that began after `entry_time`: the daemon may already have read the packet."""
+    pauses = [(event.start, event.end) for event in record.get_events("paused_node") + record.get_events("paused_agent")
+              if entry_time < event.start and event.end < exit_time and event.node not in CONTROLLERS]
+    return get_duration_outside(entry_time, exit_time, merge_intervals(pauses))
+
+
 def check_transit_time(record, statistics):
     """P1: a request and its reply spend at most 4 s inside the NAT. Stalls are not excluded."""
     server_arrivals, server_departures = (get_first_times(record.server_packets, flag) for flag in (False, True))
@@ -48,9 +56,9 @@ def check_transit_time(record, statistics):
         arrivals = get_first_times(packets, False)
         for request, departure in get_first_times(packets, True).items():
             reply = request._replace(kind=Kind.REPLY)
-            duration = server_arrivals.get(request, departure) - departure
+            duration = get_transit_time(record, departure, server_arrivals.get(request, departure))
             if reply in arrivals and reply in server_departures:
-                duration += arrivals[reply] - server_departures[reply]
+                duration += get_transit_time(record, server_departures[reply], arrivals[reply])
             statistics["max_transit_ms"] = max(statistics["max_transit_ms"], round(duration * 1000))
             if duration > MAX_ROUND_TRIP_TIME:
                 yield departure, f"{request} and its reply spent {duration:.2f}s inside the NAT"

@@ -88,7 +88,8 @@ class FaultInjector:
     def keep_paused(self, node):
         with self.record_disruption(node):
             self.run_dev("pause", node)
-            yield
+            with self.record_interval("paused_node", node=node):
+                yield
             self.run_dev("resume", node)
 
     @contextlib.contextmanager

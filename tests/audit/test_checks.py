@@ -181,6 +181,8 @@ VIOLATIONS = {
     "loss_during_pause_of_another_host": ("check_flow_survival", lambda builder: builder.add_lossy_flow(21).add_pause(
         100.2, 104, client=2)),
     "old_queued_reply": ("check_transit_time", lambda builder: builder.add_delayed_reply(4.1)),
+    "reply_queued_during_pause": ("check_transit_time", lambda builder: builder.add_delayed_reply(4.1).add_pause(
+        101.05, 105)),
     "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(103.9)),
     "slow_convergence": ("check_convergence", lambda builder: builder.add_repair(10.1)),
     "border_lacks_lease": ("check_convergence", lambda builder: builder.add_repair(2, [])),
@@ -221,6 +223,7 @@ PERMITTED_CHANGES = {
     "loss_during_user_space_pause": lambda builder: builder.add_lossy_flow(30).add_pause(
         100.2, 104, has_fast_path=False),
     "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
+    "reply_read_before_pause": lambda builder: builder.add_delayed_reply(4.1).add_pause(101.15, 105),
     "port_after_hold_at_limit": lambda builder: builder.add_limited_flow(104.1),
     "refusal_above_floor": lambda builder: builder.add_result(2, 3000, 100, 100.1, "refused"),
     "convergence": lambda builder: builder.add_repair(9.8),
