@@ -1,5 +1,7 @@
 """Checks of the limits on paused, overloaded and reconfigured daemons, with the signature of those in flow_checks."""
 
+import itertools
+
 from audit.flow_checks import MAX_REPLY_LOSS, find_loss_intervals, get_excluded_intervals, get_idle_time
 from audit.payload import Kind, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
@@ -33,6 +35,18 @@ def check_paused_forwarding(record, statistics):
                 start, end = max(start, pause.start), min(end, pause.end, get_idle_time(packets))
                 if (loss := get_duration_outside(start, end, excluded_intervals)) > MAX_REPLY_LOSS:
                     yield start, f"{loss:.2f}s of lost replies on the paused {pause.node} in {flow}"
+
+
+def check_overloaded_agents(record, statistics):
+    """An overloaded agent drops packets, but delivers some in any 2 s. Echo replies never take the fast path."""
+    for event in record.get_events("overloaded_agent"):
+        times = sorted(packet.time for client in event.clients for packet in record.client_packets[client]
+                       if packet.protocol == "icmp" and not packet.is_outgoing and not packet.is_error
+                       and event.start < packet.time < event.end)
+        statistics["replies_during_overload"] += len(times)
+        for start, end in itertools.pairwise([event.start, *times, event.end]):
+            if (gap := get_duration_outside(start, end, record.stalls)) > MAX_REPLY_LOSS:
+                yield start, f"the overloaded {event.node} delivered no echo reply for {gap:.2f}s"
 
 
 def get_first_times(packets, is_outgoing):

@@ -147,7 +147,8 @@ class FaultInjector:
                      if lease["state"] == "leased"), key=lambda lease: lease["id"])
         agent_pid, previous_count = self.cluster.get_nodes()[host]["pid"], count_refusals()
         flood = self.traffic.spawn_module("router", "audit.flood", lease["address"], lease["first_port"])
-        throttle_process(agent_pid, duration)
+        with self.record_interval("overloaded_agent", node=host, clients=self.get_host_clients(host)):
+            throttle_process(agent_pid, duration)
         flood.terminate()
         flood.wait()
         self.event_log.append("counter", name="overload_refusals", value=count_refusals() - previous_count)

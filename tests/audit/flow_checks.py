@@ -144,9 +144,9 @@ def find_loss_intervals(packets):
 
 
 def get_excluded_intervals(record, client=None):
-    """Returns the stalls, the outages of all borders, and the pauses of the agent of `client`."""
-    events = record.get_events("border_outage") + [
-        event for event in record.get_events("paused_agent") if client in event.clients]
+    """Returns the stalls, the outages of all borders, and the pauses and overloads of the agent of `client`."""
+    agent_events = record.get_events("paused_agent") + record.get_events("overloaded_agent")
+    events = record.get_events("border_outage") + [event for event in agent_events if client in event.clients]
     return merge_intervals(record.stalls + [(event.start, event.end) for event in events])
 
 

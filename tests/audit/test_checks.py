@@ -99,6 +99,9 @@ class RecordBuilder:
         return self.add_event("paused_agent", node=f"host-{client}", clients=[client], start=start, end=end,
                               has_fast_path=has_fast_path)
 
+    def add_overload(self):
+        return self.add_event("overloaded_agent", node="host-1", clients=[1], start=100, end=103)
+
     def add_delayed_reply(self, delay):
         public = (PUBLIC_ADDRESS, 1024)
         self.add_request(1, 2000, public, 101, tag=build_tag(Kind.REQUEST))
@@ -183,6 +186,9 @@ VIOLATIONS = {
     "old_queued_reply": ("check_transit_time", lambda builder: builder.add_delayed_reply(4.1)),
     "reply_queued_during_pause": ("check_transit_time", lambda builder: builder.add_delayed_reply(4.1).add_pause(
         101.05, 105)),
+    "silent_overloaded_agent": ("check_overloaded_agents", lambda builder: builder.add_overload()),
+    "reset_during_overload": ("check_flow_survival", lambda builder: builder.add_overload().add_flow(
+        1, 2002, 1026, 101, outcome="ECONNRESET")),
     "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(103.9)),
     "slow_convergence": ("check_convergence", lambda builder: builder.add_repair(10.1)),
     "border_lacks_lease": ("check_convergence", lambda builder: builder.add_repair(2, [])),
@@ -224,6 +230,8 @@ PERMITTED_CHANGES = {
         100.2, 104, has_fast_path=False),
     "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
     "reply_read_before_pause": lambda builder: builder.add_delayed_reply(4.1).add_pause(101.15, 105),
+    "loss_during_overload": lambda builder: builder.add_overload().add_lossy_flow(25).add_flow(
+        1, 2003, 1027, 101.5, "icmp"),
     "port_after_hold_at_limit": lambda builder: builder.add_limited_flow(104.1),
     "refusal_above_floor": lambda builder: builder.add_result(2, 3000, 100, 100.1, "refused"),
     "convergence": lambda builder: builder.add_repair(9.8),
