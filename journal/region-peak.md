@@ -36,16 +36,14 @@ side would otherwise compete for the same CPUs.
 - On separate machines, a rehearsal at one eighth of the size passed, and the full size did not: 16 borders must each send
   150 MB/s, and the slowest machines dropped packets even with 400-byte replies. Longer batch intervals did not help in the
   rehearsal, which shows a limit on bytes rather than datagrams. Leaving out the slowest machines, together with either
-  32 borders or 400-byte replies, passed.
-- A simulated rack switch, for a process per host on separate machines, was not built. Agents would have to send tunnel
-  packets to a relay, which no real deployment needs.
+  32 borders or 400-byte replies, passed. separate-machines.md continues from there.
 - Default pinning had no effect at first, because the option parser initialized its flag to false. The curves in
   docs/performance.md were measured in that state. A test now checks the workers' affinity.
 - A pinned peak run on a machine with other work collapsed and did not recover. Some of its broken flows were reset by the
   NAT while the VM was waiting for the server's FIN, at an age of about 80 s. [tcp-under-loss.md](tcp-under-loss.md)
   reproduces that as the documented transitory timeout after both FINs.
-- One overloaded, unpinned run with a process per host reported one violation. Its report was not kept, so the kind is
-  unknown. The other overloaded runs reported only broken flows.
+- One overloaded, unpinned run with a process per host reported one violation. Its report was not kept, so the kind was
+  unknown. cpu-starvation.md follows it up.
 
 ## From 89,000 to over 150,000 connections/s per core
 
