@@ -79,6 +79,10 @@ void withdraw_block(TranslatorState& state, Pool& pool, std::uint32_t slot) {
 void withdraw_overlapping_blocks(TranslatorState& state, const LeaseConfig& lease,
                                  std::uint32_t port_count) {
   for (Pool& pool : state.pools) {
+    if (pool.blocks.get_usable_block_count() == pool.blocks.get_block_count() &&
+        !pool.blocks.has_usable_address(lease.address)) {
+      continue;
+    }
     for (std::uint32_t slot = 0; slot < pool.blocks.get_blocks().size(); ++slot) {
       const Block& block = pool.blocks.get_blocks()[slot];
       if (block.address == lease.address && block.first_port < lease.first_port + port_count &&
