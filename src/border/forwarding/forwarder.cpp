@@ -7,7 +7,6 @@ namespace blocknat::border {
 namespace {
 
 constexpr std::size_t kMaxTunneledPacketSize = kMaxDatagramSize - tunnel::kDataHeaderSize;
-constexpr std::size_t kChunkSize = 32;
 
 /// The headers of nearly every packet. TCP has its ports where UDP does.
 struct BLOCKNAT_WIRE_LAYOUT PlainHeaders {
@@ -39,30 +38,17 @@ const PlainHeaders* find_plain_headers(std::span<const std::uint8_t> packet) {
   view_.table->addresses.prefetch_bucket(public_endpoint.address);
 }
 
-template <typename Function>
-[[gnu::always_inline]] inline void Forwarder::finish_lookups(std::size_t lookup_count,
-                                                             Function forward_packet) {
+std::span<const Forwarder::Lookup> Forwarder::finish_lookups(std::size_t lookup_count) {
   const ForwardingTable& table = *view_.table;
   const std::span lookups(lookups_.data(), lookup_count);
   for (Lookup& lookup : lookups) {
     lookup.slot = table.find_slot(lookup.public_endpoint);
   }
-  // A short loop lets the processor overlap the page walks of a chunk, and its cache misses
-  // complete while the previous chunk is forwarded.
-  const auto prefetch_chunk = [lookups](std::size_t offset) {
-    const std::span chunk = lookups.subspan(offset, std::min(kChunkSize, lookups.size() - offset));
-    for (const Lookup& lookup : chunk) {
-      __builtin_prefetch(lookup.slot);
-    }
-    return chunk;
-  };
-  std::size_t offset = 0;
-  for (std::span next_chunk = prefetch_chunk(0); !next_chunk.empty();) {
-    offset += next_chunk.size();
-    for (const Lookup& lookup : std::exchange(next_chunk, prefetch_chunk(offset))) {
-      forward_packet(lookup);
-    }
+  // A separate loop lets the processor overlap the page walks and cache misses of a whole batch.
+  for (const Lookup& lookup : lookups) {
+    __builtin_prefetch(lookup.slot);
   }
+  return lookups;
 }
 
 void Forwarder::begin_batch(MonotonicTime current_time) {
@@ -143,36 +129,35 @@ void Forwarder::handle_tunnel_datagram(const Datagram& datagram, MonotonicTime c
       start_lookup(packet_count++, frame.get_bytes(), *source);
     }
     if (packet_count == kPrefetchCount) [[unlikely]] {
-      forward_outbound(packet_count, sender);
+      forward_outbound(finish_lookups(packet_count), sender);
       packet_count = 0;
     }
   }
-  forward_outbound(packet_count, sender);
+  forward_outbound(finish_lookups(packet_count), sender);
   if (reader.is_malformed()) {
     counters_.count_drop(DropReason::MalformedFrame);
   }
 }
 
-void Forwarder::forward_outbound(std::size_t lookup_count, Ipv4Address sender) {
+void Forwarder::forward_outbound(std::span<const Lookup> lookups, Ipv4Address sender) {
   std::size_t accepted_count = 0;
   std::size_t accepted_bytes = 0;
-  const ForwardingTable& table = *view_.table;
-  finish_lookups(lookup_count, [&](const Lookup& lookup) {
+  for (const Lookup& lookup : lookups) {
     const tunnel::Frame frame(lookup.bytes);
     const BlockRoute route = lookup.load_route();
     if (!route.lease_id.is_valid() ||
         route != BlockRoute{frame.get_lease_id(), frame.get_host_id(), sender}) [[unlikely]] {
       reject_outbound(frame, route, sender);
-      return;
+      continue;
     }
     const std::span<std::uint8_t> bytes = frame.get_packet();
     const Ipv4Address destination(view_header<Ipv4Header>(bytes.data()).destination.get());
-    if (table.is_plain_destination(destination) || !intercept_destination(bytes, destination))
-        [[likely]] {
+    if (view_.table->is_plain_destination(destination) ||
+        !intercept_destination(bytes, destination)) [[likely]] {
       accepted_packets_[accepted_count++] = bytes;
       accepted_bytes += bytes.size();
     }
-  });
+  }
   if (accepted_count != 0) {
     counters_.outbound_packets.increment(accepted_count);
     counters_.outbound_bytes.increment(accepted_bytes);
@@ -237,9 +222,9 @@ void Forwarder::handle_uplink_packets(PacketBatch packets, MonotonicTime current
         route_inbound(bytes, kMaxTunneledPacketSize);
       }
     }
-    finish_lookups(packet_count, [this](const Lookup& lookup) {
+    for (const Lookup& lookup : finish_lookups(packet_count)) {
       forward_inbound(lookup, kMaxTunneledPacketSize);
-    });
+    }
   }
 }
 

@@ -46,8 +46,8 @@ class Forwarder {
   const ForwarderCounters& get_counters() const { return counters_; }
 
  private:
-  /// Packets whose slots are looked up together, so that their cache misses overlap.
-  static constexpr std::size_t kPrefetchCount = 256;
+  /// Packets whose slots are prefetched together, so that their cache misses overlap.
+  static constexpr std::size_t kPrefetchCount = 64;
 
   /// A packet whose block is being looked up.
   struct Lookup {
@@ -61,9 +61,8 @@ class Forwarder {
 
   /// Fills in `lookups_[index]` and prefetches its entry in the address index.
   void start_lookup(std::size_t index, std::span<std::uint8_t> bytes, Endpoint public_endpoint);
-  /// Finds the slots of the first `lookup_count` lookups, and calls `forward_packet` with each.
-  template <typename Function>
-  void finish_lookups(std::size_t lookup_count, Function forward_packet);
+  /// Finds and prefetches the slots of the first `lookup_count` lookups, and returns those.
+  std::span<const Lookup> finish_lookups(std::size_t lookup_count);
 
   void begin_batch(MonotonicTime current_time);
   /// Each counts the drop if it returns false.
@@ -78,7 +77,7 @@ class Forwarder {
   /// Returns the public endpoint whose lease the frame's packet needs. Returns nothing if the frame
   /// has been dropped or handled otherwise.
   std::optional<Endpoint> classify_frame(tunnel::Frame frame, Ipv4Address sender);
-  void forward_outbound(std::size_t lookup_count, Ipv4Address sender);
+  void forward_outbound(std::span<const Lookup> lookups, Ipv4Address sender);
   void reject_outbound(tunnel::Frame frame, BlockRoute route, Ipv4Address sender);
   /// Hairpins or drops a packet that must not reach the router, and returns whether it did.
   bool intercept_destination(std::span<std::uint8_t> packet, Ipv4Address destination);
