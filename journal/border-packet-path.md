@@ -26,6 +26,10 @@ misses. A benchmark with a warm cache hides that.
 The border no longer verifies the IPv4 header checksum of plain TCP and UDP packets. Agents do, in
 both directions.
 
+Looking up 256 packets together, and prefetching 32 slots while the previous 32 are forwarded (13f5b28), gained
+nothing in three alternating runs on an idle Zen 3 machine, and was reverted. With Zipf traffic, outbound took
+12.0-13.1 ns against 11.8-13.0, and inbound 18.3-19.6 against 18.9-22.5.
+
 ## Bundles
 
 A bundle is plain Geneve frames back to back, each ending where its IPv4 packet ends. A length field

@@ -13,7 +13,8 @@ million flows that open at one instant, showed that expiry was worse.
 | Pool evaluation in slices; memory prepared between calls, as by the daemon's thread | 192-196 | 352-411 | 44-48 | 112-119 |
 | A limit on the releases per evaluation; the two flow indexes split at different counts | 197-201 | 93-162 | 46-58 | 101-138 |
 
-The machine was shared. What remains under "Growth" is a burst of grants, each of which checks every block for an overlap.
+The machine was shared. What remains under "Growth" is a burst of grants, timed as one call; no packet batch
+exceeded 130 us. Checking a grant for overlaps only in the pools that have its address lowered it from 247 to 186 us.
 
 ## Growth
 
