@@ -43,3 +43,8 @@ One crawler at 10x, eleven clusters at a time on a dedicated machine, disks in m
 
 Multi-block grants make the size nearly irrelevant to a crawler. It trades ports kept by long flows against
 the size of the lease map and the bits of port randomness. 64 stays the default, and equals the floor.
+
+## A corrected figure
+
+The crawler table once gave 83% refused for one 50x crawler on one destination. A rerun gave 93%, which is what
+the pool's limit of about 1,640 connections/s implies at 25,000/s. The other 11 cells were unchanged.
