@@ -28,7 +28,7 @@ constexpr std::size_t kIpv4AndUdpHeaderSize = 28;
 /// the excess.
 constexpr std::size_t kFloodDatagramCount = 4096;
 constexpr int kFloodBufferSize = 1 << 20;
-constexpr Duration kFloodMemory = 1s;
+constexpr Duration kFloodMemory = 5s;
 constexpr int kDefaultMtu = 1500;
 constexpr std::size_t kMaxCachedLimitCount = 65536;
 /// A lower bound of the buffer space that the kernel charges for one datagram besides its
@@ -249,7 +249,7 @@ std::size_t DatagramSocket::discard_queued() {
   for (std::size_t count = messages.size(); count == messages.size(); discarded_count += count) {
     count = std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr));
   }
-  if (discarded_count >= kFloodDatagramCount) {
+  if (discarded_count >= kFloodDatagramCount || flood_end_time_) {
     flood_end_time_ = get_monotonic_time() + kFloodMemory;
   }
   set_receive_buffer_size(get_descriptor(),
