@@ -24,8 +24,8 @@ constexpr std::size_t kMaxSegmentCount = 64;
 constexpr std::size_t kMinSegmentSize = 1024;
 constexpr std::size_t kIpv4AndUdpHeaderSize = 28;
 /// Discarding a datagram costs almost as much as reading it. After a discard of this many, the
-/// socket keeps a small buffer until it has had no backlog for kFloodMemory, and the kernel drops
-/// the excess.
+/// socket keeps a small buffer until its queue has been short for kFloodMemory, and the kernel
+/// drops the excess.
 constexpr std::size_t kFloodDatagramCount = 4096;
 constexpr int kFloodBufferSize = 1 << 20;
 constexpr Duration kFloodMemory = 5s;
@@ -212,7 +212,8 @@ void DatagramSocket::update_backlog_timer(std::span<const mmsghdr> messages) {
 
 void DatagramSocket::update_flood_state() {
   const MonotonicTime current_time = get_monotonic_time();
-  if (has_backlog()) {
+  // The kernel doubles the buffer size, so this is a half-full queue.
+  if (has_backlog() && timed_charge_ >= kFloodBufferSize) {
     flood_end_time_ = current_time + kFloodMemory;
   } else if (current_time > flood_end_time_) {
     flood_end_time_.reset();
