@@ -60,4 +60,18 @@ packet path, shared machine). With 16 borders the bound is 4.4 s, checked in vir
 | A join token works until it expires | It admits one name and can be revoked. Single use would prevent a retry after a lost response. |
 | `blocknat ui` serves every local user | An explicit command; read-only status routes on loopback. |
 | Agent `--workers`, `flow_log` off | Speed and privacy only. |
-| Unfinished inner checksums with mixed packet paths on virtual links | Needs a mix that the defaults do not produce on one machine. |
+
+## Second review: the speed work after e6e4598
+
+Three limits of the first review are gone: the relay's bound is [1.7 s](agent-border-probes.md), the kernel's table
+grows with use, and the agent completes the checksums inside a VM's own tunnel. These were added:
+
+| Caveat or switch | Why it is no wrong result under the defaults |
+| --- | --- |
+| Timeouts plus `reuse_delay` must be well above 4 s | The defaults give 120 s. Lower values are still accepted. |
+| A batch in progress is late by a whole stall | A border checks the clock just before it sends, and no check can be atomic with the system call. A stall there of over 120 s is the late packet that P1 already excludes. |
+| An inbound flood loses the packets of flows outside the fast path | Loss only. The tunnel socket has no fairness between tenants, which remains a real limit. |
+| No relay while two borders are congested | Loss only, and under two faults at once. |
+| UDP segmentation from a veth needs `CAP_BPF` before Linux 6.2 | The packets are counted, with a warning. |
+| The kernel opens flows for up to 4 s while the agent is paused | Only on ports that were reserved for that VM, and borders still enforce fences. |
+| `--background-cpus`, `--compress-bundles` | Speed only. Each says in the code why it is off. |

@@ -9,8 +9,8 @@ tracker, and experiments with OpenSSL 3.0.
 | --- | --- | --- | --- |
 | etcd | A read-only transaction is linearizable. | `requestCurrentIndex` resends ReadIndex with the same ID, to which etcd attributes stale reads after a pause (etcd-io/etcd#20418, #21399). A stale head could start a border on an old map (S9) or raise a false history loss (S4). Not reproduced here. | `read_log` has a write in a branch that never runs, so it goes through the Raft log. These reads are rare. |
 | OpenSSL | Loading a key verifies it against the certificate. | Only for the same algorithm. With an Ed25519 `node.key` the agent crashed with SIGSEGV. | `SSL_CTX_check_private_key`. An encrypted key no longer prompts. |
-| Linux 6.1 | A packet socket reports every offload. | `virtio_net_hdr_from_skb` rejects UDP segmentation, which a veth passes on. The frame was lost and not counted. | Counted and documented, with two workarounds. The frame cannot be recovered. |
-| Linux 6.1 | The tests pass on Debian 12's kernel. | It has no tcx. The daemons fall back correctly, but the packet tests force the fast path. | Those cases are skipped. |
+| Linux 6.1 | A packet socket reports every offload. | `virtio_net_hdr_from_skb` rejects UDP segmentation, which a veth passes on. The frame was lost and not counted. | Counted at first, and [recovered since](linux-6.1.md). |
+| Linux 6.1 | The tests pass on Debian 12's kernel. | It has no tcx. The daemons fall back correctly, but the packet tests force the fast path. | Skipped at first; the fast path [now uses clsact there](linux-6.1.md). |
 | BIRD | `bfd on` guarantees fast withdrawal. | BFD is advisory, and the default hold time is 240 s. Its source ports come from Linux's ephemeral range, which starts below RFC 5881's. | `hold time 9`; the setting and a check are documented. |
 
 ## Checked and right
@@ -31,6 +31,18 @@ TAP and bridge ports, VLAN filtering, bulk TCP and UDP segmentation. The rest of
 completed there. An emulated controller uses about 60% of a core when idle; clusters with three failed
 their tests, and in two earlier runs a lone controller did not answer for about 8 s. CPU saturation is the
 likely cause, but it was not established.
+
+## Second review: the speed work after e6e4598
+
+| Dependency | Assumption | Source | Result |
+| --- | --- | --- | --- |
+| Linux | `SO_MEMINFO` gives the size of a UDP queue. | `udp_rmem_release` | An upper bound: read datagrams stay charged, up to a quarter of the buffer. That errs toward an early discard. A peek tests for an empty queue. |
+| Linux | A clsact filter stops forwarding when its daemon dies. | `prog_array_map_clear` | A work item clears the array, so it stops slightly later. The quarantine of S7 covers that. |
+| etcd | `--backend-batch-interval=1s` loses nothing. | `EtcdServer::snapshot` | Right: the backend is committed before each snapshot, and the write-ahead log has the rest. |
+| OpenSSL | The group list sets the order of preference. | Manual of `SSL_CTX_set1_groups_list` | Right. That a failed call keeps the default was not confirmed. |
+
+Nothing uses io_uring. A NIC may charge several times the assumed minimum for a small datagram, so a standing queue
+of well under 250 ms can expire there; that was not measured.
 
 ## Left open
 

@@ -18,8 +18,8 @@ target has `src/` on its include path. `tests/architecture` checks the includes 
 table in `docs/architecture.md`, and each of its rules is tested with a planted violation. It reads
 text, so it misses a system call that is declared only through a standard header.
 
-It found one surprise: the flow tables' allocator starts a thread that prefaults huge pages. That
-stays as a listed exception, because it cannot change an output of the core.
+It found one surprise: the flow tables' allocator started a thread that prefaults huge pages. That
+thread has since moved to the daemon (`MemoryPreparer`).
 
 ## Duplicates
 
@@ -47,6 +47,42 @@ Similar code that stays separate:
 ## Not done
 
 - `make_apply_error`, four lines, exists in both the planner and the controller.
-- The scripts in `bench/` each start the simulator and read metrics in their own way.
 - The review used the include graph, symbol tables and searches. It did not read every file, so it
   does not show that every file has one job.
+
+## Second review: the speed work after e6e4598
+
+A reviewer who wrote none of it read the changes to the product, the checkers and the nftables comparison.
+Everything below was found by reading; none of it had failed a test.
+
+| Defect | Effect | Fix |
+| --- | --- | --- |
+| A full batch that emptied a receive queue left the backlog timer running. | On an idle host, the next packet after 250 ms was discarded as expired. | A backlog needs a packet that remains. |
+| A device's backlog timer restarted only after 8 MiB. | A short standing queue of a slow VM was discarded every 250 ms. | Only a border's TUN queue expires, and a short one is delivered. |
+| `CatchUpEvidence::current_time` was never set. | A dead peer with a newer revision blocked a start from disks (S9) indefinitely. | Set, and tested. |
+| Reception cleared `PACKET_VNET_HDR` while send workers wrote to the socket. | Corrupt frames on Linux 6.1 with `--workers`. | Such a port is written by its reader's thread. |
+| The kernel's table grew by its entries alone. | Exclusions of closed flows could fill its buckets, and it never grew. | Holds count toward the first step. |
+| Any backlog prolonged the small receive buffer of a flood. | After one stall, a busy daemon kept 1 MB instead of 32 MB. | Only a queue of half that buffer prolongs it. |
+
+No race was found between the programs and the daemon. The argument: a program publishes an opening before it
+forwards the flow's first packet, and the translator adopts openings before it looks at a packet. It creates a
+flow under the lock that the programs open flows under. Every tuple that it knows excludes its destination from
+the unbound offers, and it withdraws all offers before it ends flows by force.
+
+### Changed checkers and methods
+
+| Change | Verdict |
+| --- | --- |
+| The simulation accepted a lost commit whenever no log had it. | Weaker: a defect that deleted a log would have passed. It now needs disk faults on a majority. |
+| It exempts a flow by its lease's justified fence, not by a time window. | Stricter. |
+| The stand-in ignores a takeover by a packet that arrives after its own flow's reuse delay. | As strict for every packet whose order is known. The others are counted, and their replies are still checked. |
+| The recovery model's two rounds and empty border disks | Stricter. Two cold starts together with an empty border disk are not searched in CI. |
+| The fake offload and its two tests were removed. | Weaker: nothing checked that packets in the kernel postpone the idle timeout. A test with the real program does now. |
+| The audit exempts an overloaded agent from the 2 s bound, and packets in a daemon at its pause from the 4 s bound. | Both narrow new checks of limits outside P1 to P5, and the manual states both. The second is wider than needed: it cannot tell a queued packet from a read one. |
+| Only blocknat had short timeouts in the nftables connection rows. | Unfair: conntrack's table was several times larger. It is now flushed each round, except beside 1M flows. |
+| Ratios on veth | They include `bpf_redirect_peer`, which a VM's TAP device cannot use. The TAP rows represent VMs. |
+| Stand-in links in shared memory | They remove kernel time that a deployment pays. Compare with earlier commits only with `--no-shared-memory`. |
+
+The duplicate detector found no copied logic in the first 70 commits, and a search for identifiers that occur once
+found no dead code. Every disk and wire format has a version that its reader verifies. `recovery_core.cpp`, near
+500 lines, is the longest product file.
