@@ -148,6 +148,8 @@ class Benchmark:
         one_percent = 8 * PORTS_PER_ADDRESS // 100
         self.has_background_flows = True
         self.open_flows(88 * one_percent, destination_count=8)
+        # The peer loses packets, and each such slice waits 0.7 s, during which the agent's idle time is counted.
+        self.slice_count = 1
         flows_per_slice = 4 * one_percent // (self.round_count * self.slice_count)
         yield from self.measure_openings("UDP connection, ports 90% full", flows_per_slice, False, destination_count=8)
 
