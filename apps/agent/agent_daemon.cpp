@@ -52,11 +52,12 @@ void AgentDaemon::follow_core() {
 }
 
 void AgentDaemon::set_fast_path(fastpath::AgentFastPath* fast_path) {
+  // Once the VMs are detached, the old programs add no frame to their ring.
+  devices_.set_fast_path(fast_path);
   if (fast_path_driver_) {
-    fast_path_driver_->receive_upcalls();
+    fast_path_driver_->drain_upcalls();
   }
   fast_path_driver_.reset();
-  devices_.set_fast_path(fast_path);
   tunnel_sender_->set_fast_path(fast_path);
   if (fast_path == nullptr) {
     core_->set_offload(0, nullptr, get_monotonic_time());

@@ -61,9 +61,16 @@ bool FastPathDriver::receive_upcalls() {
   if (is_current) {
     forward_packets(batch.frames, current_time);
   }
+  has_backlog_ = batch.is_full;
   is_discarding_ &= batch.is_full;
   on_core_input_();
   return is_current;
+}
+
+void FastPathDriver::drain_upcalls() {
+  for (has_backlog_ = true; has_backlog_;) {
+    receive_upcalls();
+  }
 }
 
 void FastPathDriver::discard_queued() {

@@ -19,6 +19,9 @@ class FastPathDriver {
   /// caller must discard the packets that it has already read.
   bool receive_upcalls();
 
+  /// Passes every queued upcall to the core. The VMs must be detached, so that this ends.
+  void drain_upcalls();
+
   /// Drops the packets that are queued as upcalls, when they are next received.
   void discard_queued();
 
@@ -33,6 +36,7 @@ class FastPathDriver {
   std::function<void()> on_core_input_;
   ReadWatcher upcall_watcher_;
   std::vector<std::span<std::uint8_t>> packets_;
+  bool has_backlog_ = false;
   bool is_discarding_ = false;
   Timer poll_timer_;
   bool is_polling_ = false;

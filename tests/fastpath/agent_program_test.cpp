@@ -14,7 +14,6 @@ class AgentProgramTest : public ProgramTest {
   void open_flow(Duration udp_timeout = 120s) {
     agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout},
                    get_monotonic_time());
-    agent_->current_time = get_monotonic_time();
     agent_->send_from_vm(0, request_.packet);
     const SentPacket sent = agent_->take_sent_packets().at(0);
     ParsedPacket parsed;

@@ -1,5 +1,7 @@
 #include "tests/fastpath/agent_under_test.h"
 
+#include "io/clock.h"
+
 namespace blocknat::fastpath {
 namespace {
 
@@ -22,6 +24,7 @@ AgentUnderTest::AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gat
   }
   if (has_fast_path) {
     load_fast_path();
+    current_time = get_monotonic_time();  // The programs compare deadlines with the real clock.
   }
 }
 

@@ -23,7 +23,6 @@ class FlowOpeningTest : public ProgramTest, public testing::WithParamInterface<b
   /// Opens the fewest flows of VM 0 after which it has reserved ports.
   void start_agent(const nat::GatewayConfig& gateway = {.id = GatewayId(1)}) {
     agent_.emplace(true, gateway, get_monotonic_time());
-    agent_->current_time = get_monotonic_time();
     for (std::uint16_t port = 1; port <= 4; ++port) {
       ASSERT_TRUE(send_request(0, port, get_server(port)));
     }
