@@ -55,8 +55,13 @@ The second harness ran the systems one after another and left out expiry. Its ra
 median. The third runs all systems at once and alternates every 20 ms, which resolves 3% on a loaded machine.
 It also measures the border without the bridge, and adds rows in which blocknat does worse: a TAP device and
 new connections at 1M flows. Two of its first results were artifacts of charging a daemon's time-driven work
-to its short turns: the border seemed dearer than routing, and the once-a-minute check of 450,000 flows
-tripled the full-ports cost.
+to its short turns: the border seemed dearer than routing, and full ports cost 15.5 and 16.2 µs instead of 3.8.
+There, the peer's lost packets stretched 60 slices to a minute, and the agent's whole minute, with its check of
+450,000 live flows, was charged to 20,000 new ones. That workload now has three slices.
+
+The second harness's last ratios, to SNAT and to SNAT + VXLAN, were 1.8x and 3.5x for packets (1.6x and 2.5x at
+1M flows), 1.3x to 1.4x and 2.4x to 2.5x for connections, and 5.6x and 7.3x with full ports. Without the fast
+path, a packet cost twice as much as with SNAT.
 
 ## Roofline of an established packet
 
