@@ -19,5 +19,6 @@ fast path's cleanup would then reset the socket filters of bridge ports. There a
 
 The benchmark kept its host alive with ICMP flows, which never enter the kernel's table. With one idle UDP
 flow the agent used 0.28-0.30% of a core, because it read the programs' counters every 100 ms. After 3 s without
-a packet it now reads them only with other events: 0.20-0.21%, on a machine with a load average of 50. About
+a packet it now reads them only with other events: 0.20-0.21%, on a machine with a load average of 50, and
+0.14-0.17% on cores of its own. About
 half of that is [probing 16 borders](agent-border-probes.md#reply-paths).
