@@ -77,3 +77,44 @@ nothing more passed every check. `check_flow_survival` now applies the 2 s to it
 | A TCP loss ends at the last unanswered retransmission. | Up to half of a loss that affects only TCP. | Not measured. |
 
 The longer exemption in `check_floors` concerns floors and not P1 to P5: those refusals are explicit.
+
+## Second audit: reserved ports, overload and relays
+
+Another model, again from the manual alone, extended the audit after the kernel began to open flows.
+
+**The audit did not cover that feature.** Every audited gateway had `flow_log`, which disables reserved
+ports, and all flows had one destination. The path `on` now logs one gateway and fails unless the kernel
+opens flows. The former configuration is the path `logged`. The documented command for random schedules
+had also stopped working, on an import.
+
+| Finding | Evidence | Outcome |
+| --- | --- | --- |
+| A flood of unsolicited datagrams silenced a running agent, which was then revoked. | With 3% of a core, it logged stalls of up to 4.7 s while it discarded its queue. All its flows were reset in 3 of 3 runs. | Fixed: arrivals are dropped during a discard, and the receive buffer stays small while the flood lasts. |
+| After a pause, the fast path's agent forwarded 64 packets that were queued during it. | Requests up to 10.9 s old, in 3 of 4 random schedules. | Fixed. |
+| Growth of the kernel's flow table dropped packets without counting them. | 17 or 18 consecutive requests, in 3 of 5 runs with 200 in flight. | Reduced by draining the ring after the detach. Afterwards, 1 of 8 runs on a saturated machine lost 28. |
+| A paused agent's flows stay on a border that fails. | Seed 13: 2 of 12 UDP flows lost every request until the resume. | A limit of the fast path. `check_paused_forwarding` now excludes the time of such a border fault. |
+| A batch that an agent has already read is late by the whole stall. | Two replies 5.15 s old, at the right VM. | The manual now says so. Ten pauses of a border inside its own code caused no misdelivery. |
+
+A separate experiment, not kept, raced three VMs of one host to the same 40 to 400,000 destinations
+through pauses and reloads. Of 1.3 million flows, the kernel opened 342,000. Tuples changed VMs 307,000
+times, after at least 3.07 s, against a limit of 3 s.
+
+### Mistakes in the new tests
+
+| Symptom | Evidence | Change |
+| --- | --- | --- |
+| An "overloaded" agent was revoked. | At nice 15 on a busy machine it got no CPU for 3 s, which is a pause. | SIGSTOP and SIGCONT give it 1 ms in every 50. The revocation remained, and was the first finding. |
+| A VM used its old address after `apply --wait`. | Its agent was paused, and `--wait` covers only connected hosts. | The swap ends when that host has applied it. `check_address_moves` now checks directly that two gateways never overlap. |
+| Eight flows exceeded a lowered `max_ports_per_vm`. | The flow log had them 0.55 s before the change. Their first SYNs were lost, and the check dated them by the retransmission. | A flow dates from its first packet on the VM's interface. |
+| Connections of a flooded host timed out. | The server had answered all 280, and the replies were lost inbound. The 24 on other hosts were in a run that was 88% stalled. | The 2 s per flow exclude the flood, on that host only. No flow may end, and the host must deliver some reply in any 2 s. |
+
+### Results on 4dbe3b7
+
+The 12 fixed runs, and seeds 1 and 13 on all five paths, ran at once on one machine: 819,000 flows, and
+134,000 tuples that changed VMs. Nineteen runs passed. The records of the other three pass with the two
+changes above, to `check_port_limit` and `check_paused_forwarding`. Outside the excluded intervals, the
+longest loss was 0.52 s and the longest convergence 0.87 s. Stalls covered 875 s, so these runs say less
+about time limits than about safety.
+
+One of 3.0 million delivered packets reached another VM, under the documented limit on late packets. Its
+host had been killed, and the server kept sending for 8 s, throughout the block's 4 s quarantine.

@@ -5,26 +5,32 @@ import itertools
 from audit.flow_checks import MAX_REPLY_LOSS, find_loss_intervals, get_excluded_intervals, get_idle_time
 from audit.payload import Kind, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
-from audit.region import CONTROLLERS
+from audit.region import BORDERS, CONTROLLERS
 
 RESERVATION_LIFETIME = 4
 MAX_ROUND_TRIP_TIME = 4
+FORWARDING_FAULTS = ("kill_node", "pause_node", "partition_node", "partition_border_from_host", "restart_nodes")
 
 
 def check_paused_flow_creation(record, statistics):
     """A paused agent's kernel opens flows only on ports that were reserved in the last 4 s."""
     for pause in record.get_events("paused_agent"):
         for binding in record.bindings:
-            if (binding.flow_id[0] in pause.clients and pause.start < binding.first_departure
-                    and binding.first_arrival < pause.end):
+            start = record.get_flow_start(binding)
+            if binding.flow_id[0] in pause.clients and pause.start < start and binding.first_arrival < pause.end:
                 statistics["flows_opened_while_paused"] += 1
-                if binding.first_departure > pause.start + RESERVATION_LIFETIME:
+                if start > pause.start + RESERVATION_LIFETIME:
                     yield binding.first_departure, f"the paused {pause.node} used an expired reservation: {binding}"
 
 
 def check_paused_forwarding(record, statistics):
-    """The fast path of a paused agent that is not revoked continues to forward TCP and UDP flows."""
-    excluded_intervals = get_excluded_intervals(record)
+    """The fast path of a paused agent that is not revoked continues to forward TCP and UDP flows.
+
+    It cannot move them to another border, so the time in which a border is down or cut off is excluded.
+    """
+    excluded_intervals = merge_intervals(get_excluded_intervals(record) + [
+        (fault.start, fault.end) for fault in record.get_events("fault")
+        if fault.method in FORWARDING_FAULTS and any(border in str(fault.arguments) for border in BORDERS)])
     for pause in (event for event in record.get_events("paused_agent") if event.has_fast_path):
         for flow in record.flows:
             if flow.client not in pause.clients or flow.mode != Mode.LONG or flow.protocol == "icmp":
@@ -84,10 +90,11 @@ def check_port_limit(record, statistics):
     for event in record.get_events("port_limit"):
         for bindings in (bindings for key, bindings in groups.items() if key[0] in event.clients):
             for binding in bindings:
-                if not event.start < binding.first_departure <= binding.first_arrival < event.end:
+                start = record.get_flow_start(binding)
+                if not event.start < start <= binding.first_arrival < event.end:
                     continue
                 statistics["flows_under_port_limit"] += 1
-                occupied = {other.endpoint for other in bindings if other.first_arrival < binding.first_departure
+                occupied = {other.endpoint for other in bindings if other.first_arrival < start
                             and other.get_expiry_time() > binding.first_arrival}
                 if binding.endpoint not in occupied and len(occupied) >= event.limit:
                     yield binding.first_departure, f"{len(occupied)} ports in use, limit={event.limit}: {binding}"

@@ -149,6 +149,10 @@ class Record:
         return merge_intervals([(start, end) for start, end in intervals if end - start > MIN_STALL]
                                + [(event.start, event.end) for event in self.get_events("stall")])
 
+    def get_flow_start(self, binding):
+        """Returns the earliest time at which the NAT can have created `binding`, whose first packets may be lost."""
+        return self.flow_packets[binding.flow_id][0].time
+
     def get_disruption_time(self, client, start, margin=0):
         """Returns the start of the first fault that may end the flows that `client` has after `start`."""
         return min((event.start for event in self.get_events("disruption")

@@ -99,6 +99,13 @@ class RecordBuilder:
         return self.add_event("paused_agent", node=f"host-{client}", clients=[client], start=start, end=end,
                               has_fast_path=has_fast_path)
 
+    def add_kill(self, node):
+        return self.add_event("fault", method="kill_node", arguments=[node, "keep", 4], start=100, end=104)
+
+    def add_lost_request(self, port, time):
+        self.record.client_packets[1].append(Packet(time, True, "udp", (PRIVATE_ADDRESS, port), SERVER))
+        return self
+
     def add_overload(self):
         return self.add_event("overloaded_agent", node="host-1", clients=[1], start=100, end=103)
 
@@ -189,6 +196,8 @@ VIOLATIONS = {
     "silent_overloaded_agent": ("check_overloaded_agents", lambda builder: builder.add_overload()),
     "reset_during_overload": ("check_flow_survival", lambda builder: builder.add_overload().add_flow(
         1, 2002, 1026, 101, outcome="ECONNRESET")),
+    "paused_fast_path_drops_without_leader": ("check_paused_forwarding", lambda builder: builder.add_lossy_flow(
+        21).add_pause(100.2, 104).add_kill("leader")),
     "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(103.9)),
     "slow_convergence": ("check_convergence", lambda builder: builder.add_repair(10.1)),
     "border_lacks_lease": ("check_convergence", lambda builder: builder.add_repair(2, [])),
@@ -232,6 +241,9 @@ PERMITTED_CHANGES = {
     "reply_read_before_pause": lambda builder: builder.add_delayed_reply(4.1).add_pause(101.15, 105),
     "loss_during_overload": lambda builder: builder.add_overload().add_lossy_flow(25).add_flow(
         1, 2003, 1027, 101.5, "icmp"),
+    "paused_agent_keeps_dead_border": lambda builder: builder.add_lossy_flow(21).add_pause(100.2, 104).add_kill(
+        BORDERS[0]),
+    "port_bound_before_limit": lambda builder: builder.add_limited_flow(101.5).add_lost_request(2002, 100.5),
     "port_after_hold_at_limit": lambda builder: builder.add_limited_flow(104.1),
     "refusal_above_floor": lambda builder: builder.add_result(2, 3000, 100, 100.1, "refused"),
     "convergence": lambda builder: builder.add_repair(9.8),
