@@ -45,7 +45,7 @@ side would otherwise compete for the same CPUs.
 - One overloaded, unpinned run with a process per host reported one violation. Its report was not kept, so the kind was
   unknown. cpu-starvation.md follows it up.
 
-## From 89,000 to over 150,000 connections/s per core
+## Fewer datagrams, and no stalls
 
 A system-wide profile on an idle Zen 5 machine showed a million datagrams a second at about 9 us each. Half of them went
 from 10 agent processes to all 16 borders, because each host chose its own borders. Longer batch intervals had shown no
@@ -107,3 +107,9 @@ Bounding the time in a queue (P1) needed three attempts:
 2. The audit flooded an agent that had 2% of a core. The discard loop then ran for seconds, counted as a stall and started
    the next discard, until the host was revoked. The socket now drops arrivals during a discard.
 3. Discarding a full buffer still took that agent 1 to 2 s each time, so the buffer stays small while a flood lasts.
+
+## Result
+
+The full scenario gave 135,000 to 138,000 per core on Zen 3, below the 142,000 to 163,000 of the shortened one above, which has
+fewer holds and ran on another machine. The translator's cache misses are the largest remaining cost. The unrecorded
+violation and the resets under "What failed" are explained in cpu-starvation.md and tcp-under-loss.md.
