@@ -118,10 +118,12 @@ std::vector<SentPacket> mask_public_ports(std::vector<SentPacket> packets) {
       const std::size_t checksum_offset = parsed.protocol == IpProtocol::Tcp
                                               ? offsetof(TcpHeader, checksum)
                                               : offsetof(UdpHeader, checksum);
+      const bool omits_checksum = parsed.protocol == IpProtocol::Udp && !parsed.is_fragment &&
+                                  view_header<UdpHeader>(transport).checksum == 0;
       for (const std::size_t offset :
            {std::size_t{0}, std::size_t{1}, checksum_offset, checksum_offset + 1}) {
         if (parsed.ip_header_length + offset < packet.bytes.size()) {
-          transport[offset] = 0;
+          transport[offset] = omits_checksum ? 0 : 1;
         }
       }
     }
@@ -273,6 +275,40 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
   EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
             run.reference.translator.get_counters().held_tuple_count);
   EXPECT_EQ(run.accelerated.fast_path->get_flows().get_entry_count(), 0U);
+}
+
+/// The tuple mapping cannot convert a packet without a flow, so those are checked here.
+TEST_P(AgentDifferentialTest, DeliversOnlyDatagramsThatMatchALiveFlow) {
+  DifferentialRun run(GetParam());
+  for (int step = 0; step < 5000; ++step) {
+    ASSERT_NO_FATAL_FAILURE(run.send_next_packet()) << "step=" << step;
+  }
+  std::set<std::pair<Endpoint, Endpoint>> live_tuples;
+  std::set<Endpoint> public_endpoints;
+  run.accelerated.translator.visit_flows([&](const nat::FlowInfo& flow) {
+    if (flow.protocol == IpProtocol::Udp) {
+      live_tuples.emplace(flow.remote, flow.public_endpoint);
+    }
+    const auto [address, port] = flow.public_endpoint;
+    // The adjacent port may be free, reserved or held.
+    public_endpoints.insert({{address, port}, {address, static_cast<std::uint16_t>(port ^ 1U)}});
+    return true;
+  });
+  ASSERT_GT(live_tuples.size(), 10U);
+  const Endpoint server = live_tuples.begin()->first;
+  for (const Endpoint remote : {server, Endpoint{server.address, 444},
+                                Endpoint{Ipv4Address(198, 51, 100, 250), server.port}}) {
+    for (const Endpoint endpoint : public_endpoints) {
+      Bytes packet(100);
+      packet.resize(build_udp_packet(packet, remote, endpoint, Bytes(8)).size());
+      run.accelerated.send_from_border(LeaseId(endpoint.port / kLeaseSpacing), packet);
+      const bool is_delivered =
+          std::ranges::any_of(run.accelerated.take_sent_packets(),
+                              [](const SentPacket& sent) { return !sent.lease_id.is_valid(); });
+      EXPECT_EQ(is_delivered, live_tuples.contains({remote, endpoint}))
+          << to_string(remote) << " to " << to_string(endpoint);
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AgentDifferentialTest, testing::Range(1, 9));
