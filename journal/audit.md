@@ -118,3 +118,14 @@ about time limits than about safety.
 
 One of 3.0 million delivered packets reached another VM, under the documented limit on late packets. Its
 host had been killed, and the server kept sending for 8 s, throughout the block's 4 s quarantine.
+
+## Open after the independent check of the checkers
+
+- **A stream that outlasts a quarantine reaches another VM.** Borders drop the stream during the quarantine, so the next
+  holder has seen no stray packet and may use the tuple at once. The recorded case was the stream's last packet; a longer
+  stream would have continued. This is a limit of the design, not a physical one. The planned fix marks the first grant
+  after a revocation, and keeps UDP and ICMP off that block for `reuse_delay` while the agent collects stray tuples.
+  Extending the quarantine on any packet was rejected, because scanners would pin the block.
+- `is_past_late_packet_limit` should require inbound silence or a revocation. Hold restarts are checked only without faults.
+- `check_paused_forwarding` should exempt only the flows on the failed border.
+- `check_transit_time` should subtract only the pause of a node on the packet's path.
