@@ -113,3 +113,6 @@ Bounding the time in a queue (P1) needed three attempts:
 The full scenario gave 135,000 to 138,000 per core on Zen 3, below the 142,000 to 163,000 of the shortened one above, which has
 fewer holds and ran on another machine. The translator's cache misses are the largest remaining cost. The unrecorded
 violation and the resets under "What failed" are explained in cpu-starvation.md and tcp-under-loss.md.
+
+A second machine gave 133,000 on UDP with 10 agent processes, and 154,000 on rings with 8. The rings' gain was not isolated
+in a full-length run.
