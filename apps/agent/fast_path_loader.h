@@ -3,7 +3,7 @@
 #include <functional>
 #include <future>
 
-#include "agent/nat/types/status.h"
+#include "agent/nat/status.h"
 #include "fastpath/agent/agent_fast_path.h"
 #include "fastpath/mode.h"
 #include "io/event_loop.h"

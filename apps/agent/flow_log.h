@@ -7,7 +7,7 @@
 #include <thread>
 #include <vector>
 
-#include "agent/nat/types/status.h"
+#include "agent/nat/status.h"
 #include "protocol/resources.pb.h"
 
 namespace blocknat::agent {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/nat/types/config.h"
+#include "agent/nat/config.h"
 #include "apps/agent/fast_path_loader.h"
 #include "fastpath/mode.h"
 #include "io/daemon/daemon.h"

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "agent/nat/types/status.h"
+#include "agent/nat/status.h"
 #include "base/ids.h"
 #include "protocol/control.pb.h"
 #include "protocol/diagnostics.pb.h"

@@ -1,2 +1,1 @@
-blocknat_add_library(nat SUBDIRECTORIES tables types
-                     DEPENDS blocknat_base blocknat_packet blocknat_protocol)
+blocknat_add_library(nat DEPENDS blocknat_base blocknat_flow blocknat_packet)

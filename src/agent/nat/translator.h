@@ -3,18 +3,18 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
+#include <memory>
+#include <optional>
 #include <span>
-#include <string>
-#include <string_view>
 #include <vector>
 
-#include "agent/nat/translator_state.h"
-#include "agent/nat/types/config.h"
-#include "agent/nat/types/packet.h"
-#include "agent/nat/types/status.h"
-#include "base/result.h"
+#include "agent/nat/host_services.h"
+#include "agent/nat/lease_table.h"
 
 namespace blocknat::nat {
+
+class Vm;
 
 inline constexpr std::size_t kNoNewFlowLimit = SIZE_MAX;
 
@@ -28,95 +28,124 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
 /// match a flow (S5).
 void translate_inbound(std::span<Packet> packets, MonotonicTime current_time);
 
-/// The NAT of one host: flows, ports and holds. It performs no I/O and is single-threaded.
-/// `current_time` never decreases between calls. Every configuration method is idempotent.
-class Translator : public TableObject {
+/// The NAT of one host. It maintains the VMs' tables in a TableStore, which kernel programs may use
+/// at the same time, and translates the packets that those leave to it. It performs no I/O and is
+/// single-threaded. `current_time` is CLOCK_MONOTONIC. Every configuration method is idempotent,
+/// and takes full effect in the next handle_timeout, which it makes due.
+class Translator {
  public:
-  /// `sink` outlives the translator.
-  Translator(const TranslatorOptions& options, TranslatorSink& sink, MonotonicTime current_time);
+  /// `store` and `sink` outlive the translator. If `store` has VMs, the caller declares its
+  /// gateways, VMs and leases again, and then calls finish_recovery.
+  Translator(const TranslatorOptions& options, TableStore& store, TranslatorSink& sink,
+             MonotonicTime current_time);
+  ~Translator();
   Translator(const Translator&) = delete;
   Translator& operator=(const Translator&) = delete;
 
+  /// Ends the inherited flows whose VM or lease was not declared again.
+  void finish_recovery(MonotonicTime current_time);
+  /// Adds flows from another table format, before kernel programs use the store. It may block.
+  /// Their VM and leases are declared, and their `guest_epoch` is ignored.
+  Status import_flows(VmId vm_id, std::span<const flow::Flow> flows, MonotonicTime current_time);
+
   /// Adds or updates a gateway. No flow ends. `block_size` never changes.
   void set_gateway(const GatewayConfig& config, MonotonicTime current_time);
-  /// Removes the gateway's VMs. Its leases are released when their holds have ended.
+  /// Removes the gateway's VMs. Their leases are released when their holds have ended.
   void remove_gateway(GatewayId gateway_id, MonotonicTime current_time);
-  void set_pool_status(GatewayId gateway_id, const PoolStatus& status, MonotonicTime current_time);
+  void set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time);
   /// While false, a connection that needs another block is refused at once. Initially true.
   void set_control_plane_reachable(bool is_reachable, MonotonicTime current_time);
+  /// Likewise, for controllers that cannot lease a block to one VM.
+  void set_vm_leases_enabled(bool is_enabled, MonotonicTime current_time);
 
-  /// Adds a VM to a known gateway, or updates its `port_handle`. Fails at 65,534 VMs.
+  /// Adds a VM to a known gateway, or updates it. The flows of addresses that it has lost end.
+  /// Fails if the store is full.
   Result<VmIndex> add_vm(const VmConfig& config, MonotonicTime current_time);
-  /// Ends the VM's flows, with resets to both endpoints, and holds their tuples (S10).
+  /// Ends the VM's flows, with resets to both endpoints, and holds their tuples (S10). If the VM is
+  /// added again, it counts as another guest with the same leases.
   void remove_vm(VmId vm_id, MonotonicTime current_time);
 
-  /// Makes a block usable, or updates `is_draining`. Ignores a lease that is withdrawn or not yet
-  /// taken by take_released_leases; after that, the caller must never add it again (S6). Older
-  /// leases that overlap the block are revoked.
+  /// Adds a lease, or updates its `state`. Ignores a lease that is withdrawn or not yet taken by
+  /// take_released_leases; after that, the caller must never add it again (S6). Older leases that
+  /// overlap the block are withdrawn.
   void add_lease(const LeaseConfig& config, MonotonicTime current_time);
   /// Ends the lease's flows, with resets to both endpoints. The lease is released when their holds
-  /// have ended. For a withdrawn address, and for a lease that is being fenced. The resets are
-  /// sent by the next batch or handle_timeout, which becomes due at once.
+  /// have ended. For a withdrawn address, and for a lease that is being fenced.
   void withdraw_lease(LeaseId lease_id, MonotonicTime current_time);
   /// Does nothing unless the lease's block is in probation (S11).
   void restart_probation(LeaseId lease_id, MonotonicTime current_time);
   /// Returns the leases that were given up since the last call (S6).
-  std::vector<ReleasedLease> take_released_leases();
-  /// Returns the demand of every gateway, ordered by ID, and clears has_control_update.
-  std::vector<GatewayDemand> take_demands();
-  /// Returns true if a demand changed or a lease was released. Check it after each batch, and
+  std::vector<ReleasedLease> take_released_leases() { return leases_.take_released_leases(); }
+  /// Returns the demand of every VM, ordered by ID, and clears has_control_update.
+  std::vector<VmDemand> take_demands();
+  /// Returns true if a demand changed or a lease was released. Check it after handle_timeout, and
   /// tell the control plane without delay.
-  bool has_control_update() const { return state_.has_control_update; }
+  bool has_control_update() const { return host_.has_control_update; }
 
-  /// While false, no idle timeout or hold advances. Initially true.
+  /// While false, no idle timeout, hold or probation advances. Initially true.
   void set_borders_reachable(bool is_reachable, MonotonicTime current_time);
+  /// Likewise for one public address. Call it for every answered probe: from the first on, UDP and
+  /// ICMP holds and probations advance only as far as the last answer.
+  void set_address_reachable(Ipv4Address address, bool is_reachable, MonotonicTime current_time);
   /// Excludes `duration` from idle timeouts and holds. Call it first after a stall.
-  void postpone_expiry(Duration duration);
-  /// Excludes the last `duration`, in which inbound packets were lost, from UDP and ICMP holds and
-  /// from probations.
-  void record_inbound_loss(Duration duration, MonotonicTime current_time);
+  void postpone_expiry(Duration duration) { host_.outages.record_stall(duration); }
+  /// Excludes the last `duration`, in which inbound packets to `address` or to any address were
+  /// lost, from UDP and ICMP holds and from probations.
+  void record_inbound_loss(Duration duration, MonotonicTime current_time,
+                           std::optional<Ipv4Address> address = {});
   /// Notes an inbound packet that the caller will not deliver. If it is UDP or ICMP, its peer is
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);
+
+  /// Attends to the VMs whose VmState::has_signal a kernel program has set. Call it after
+  /// flow::signal_agent, and now and then in case that was lost.
+  void poll_signals(MonotonicTime current_time);
+  /// Passes an event from flow::report_flow_event in a kernel program to the sink.
+  void report_flow_event(VmIndex vm_index, FlowEvent event, const flow::Flow& flow);
   /// Does a bounded slice of the work that is due. get_next_deadline says when to continue.
   void handle_timeout(MonotonicTime current_time);
   /// Constant time. Any non-const call can make it earlier.
-  MonotonicTime get_next_deadline() const { return state_.get_next_deadline(); }
+  MonotonicTime get_next_deadline() const { return host_.next_deadline; }
 
-  /// Hands live flows to `offload`, or takes all of them back if it is null.
-  void set_offload(FlowOffload* offload, MonotonicTime current_time);
-
-  /// Withdraws the offload's ports, calls `rebuild`, and adds the exclusions again. `rebuild` must
-  /// keep the installed flows and their handles, and drop every exclusion.
-  void rebuild_offload(const std::function<void()>& rebuild, MonotonicTime current_time);
-
-  /// Adopts the flows that the offload has opened, and takes back those that it reports as closed.
-  void synchronize_offload(std::span<const OffloadHandle> closed_flows, MonotonicTime current_time);
-
-  const TranslatorCounters& get_counters() const;
+  /// Linear in the number of VMs.
+  TranslatorCounters get_counters() const;
   std::vector<VmStatus> list_vms() const;
-  /// Includes draining and withdrawn leases that are not released yet.
-  std::vector<LeaseConfig> list_leases() const;
-  /// Linear in the number of destinations.
+  /// Includes draining and withdrawn leases that are not released yet. A lease that gets no new
+  /// flows because it is spare or recalled is listed as draining.
+  std::vector<LeaseConfig> list_leases() const { return leases_.list_leases(); }
+  /// Returns the addresses of those leases.
+  std::vector<Ipv4Address> list_public_addresses() const { return leases_.list_addresses(); }
+  /// These two are as of each table's last sweep. A VM lists only its busiest destinations.
   std::vector<PortUsage> list_port_usage() const;
   std::vector<DestinationUsage> list_destination_usage() const;
-  /// Calls `visit` for each live flow until it returns false.
+  /// Calls `visit` for each live flow until it returns false. Linear in the size of the tables.
   void visit_flows(const std::function<bool(const FlowInfo&)>& visit) const;
-  /// Returns the bytes allocated for flows, holds, destinations, their indexes and timers.
+  /// Returns true if `packet`, a translated outbound packet, has a flow that has had no reply.
+  bool is_flow_unanswered(LeaseId lease_id, std::span<const std::uint8_t> packet) const;
+  /// Returns the bytes of all tables.
   std::size_t get_memory_usage() const;
 
-  /// Serializes gateways, VMs, leases, flows and holds, in a versioned format, for live handover.
-  /// Like import_state, it requires that no offload is set.
-  std::string export_state(MonotonicTime current_time);
-  /// Restores export_state's result into a new translator. VM indexes are preserved. After an
-  /// error the translator must be discarded.
-  Status import_state(std::string_view serialized_state, MonotonicTime current_time);
-
-  /// For the implementation files of this directory.
-  TranslatorState& get_state() { return state_; }
-
  private:
-  TranslatorState state_;
+  friend std::size_t translate_outbound(std::span<Packet>, MonotonicTime, std::size_t);
+  friend void translate_inbound(std::span<Packet>, MonotonicTime);
+
+  Vm* find_vm(VmId vm_id) const;
+  Vm* find_vm(VmIndex vm_index) const {
+    return vm_index < vms_.size() ? vms_[vm_index].get() : nullptr;
+  }
+  Vm& insert_vm(VmIndex vm_index, flow::VmState& state);
+  void destroy_vm(Vm& vm);
+  void request_evaluations();
+  void translate_inbound_packet(Packet& packet, const ParsedPacket& parsed);
+  void translate_inbound_fragment(const Packet& fragment);
+
+  HostServices host_;
+  /// By VmIndex. Includes removed VMs that still have leases.
+  std::vector<std::unique_ptr<Vm>> vms_;
+  LeaseTable leases_;
+  std::map<VmId, Vm*> vms_by_id_;
+  std::map<GatewayId, GatewayConfig> gateways_;
+  bool is_recovering_ = false;
 };
 
 }  // namespace blocknat::nat

@@ -1,0 +1,1 @@
+blocknat_add_library(flow DEPENDS blocknat_packet)

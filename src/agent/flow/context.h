@@ -1,0 +1,102 @@
+#pragma once
+
+// The inputs and results of the flow code, and the four functions that it needs from its caller.
+// Freestanding: this header also compiles for the BPF target.
+
+#include "agent/flow/layout.h"
+#include "packet/tcp_options.h"
+#include "packet/tcp_tracking.h"
+
+/// Introduces a function that the BPF verifier checks once, apart from its callers. It takes
+/// scalars and a pointer that may be null, and returns a scalar.
+#ifdef __bpf__
+#define BLOCKNAT_FLOW_STEP extern "C" [[gnu::noinline]]
+#else
+#define BLOCKNAT_FLOW_STEP inline
+#endif
+
+namespace blocknat::flow {
+
+/// A flow's position: its table's number above its index there.
+using Slot = uint32_t;
+inline constexpr Slot kNoSlot = UINT32_MAX;
+
+#ifndef __bpf__
+class FlowListener {
+ public:
+  virtual ~FlowListener() = default;
+  virtual void handle_flow_event(FlowEvent event, const Flow& flow) = 0;
+  virtual void handle_signal() = 0;
+};
+
+/// The agent's mappings of one VM's memory.
+struct TableView {
+  VmState* state = nullptr;
+  Bucket* tables[2] = {};
+  FlowListener* listener = nullptr;
+};
+#endif
+
+/// One packet on its way through the flow code. BTF cannot describe member functions, so those of
+/// this struct and of its members are `nodebug`.
+struct Context {
+  // Inputs.
+#ifdef __bpf__
+  uint64_t vm_index;
+#else
+  const TableView* view;
+#endif
+  /// CLOCK_MONOTONIC.
+  uint64_t time_ns;
+  /// Of an inbound packet.
+  uint64_t lease_id;
+  Key key;
+  TcpSegment segment;
+  /// Needed only if needs_tcp_options(segment.flags).
+  TcpOptions options;
+  /// Unpredictable bits. Needed only for a SYN and by open_flow.
+  uint32_t random_bits;
+
+  // Results.
+  /// A copy of the packet's flow, which has the translation.
+  Flow flow;
+  RefusalReason refusal_reason;
+
+  // Internal.
+  Slot slot;
+  TableSet tables;
+
+  [[gnu::nodebug]] constexpr uint32_t get_time_ms() const {
+    return static_cast<uint32_t>(time_ns / 1'000'000);
+  }
+};
+
+constexpr bool needs_tcp_options(uint8_t tcp_flags) {
+  return (tcp_flags & (kTcpSyn | kTcpFin | kTcpRst)) != 0;
+}
+
+#ifdef __bpf__
+// A BPF program defines these.
+inline VmState* find_vm_state(const Context& context);
+/// Returns null if the table does not exist or has no such bucket.
+inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index);
+/// Called with `context.flow` for a VM with a flow log.
+inline void report_flow_event(const Context& context, FlowEvent event);
+/// Called once each time that VmState::has_signal becomes 1.
+inline void signal_agent(const Context& context);
+#else
+inline VmState* find_vm_state(const Context& context) {
+  return context.view->state;
+}
+inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index) {
+  return context.view->tables[table] + bucket_index;
+}
+inline void report_flow_event(const Context& context, FlowEvent event) {
+  context.view->listener->handle_flow_event(event, context.flow);
+}
+inline void signal_agent(const Context& context) {
+  context.view->listener->handle_signal();
+}
+#endif
+
+}  // namespace blocknat::flow

@@ -1,0 +1,329 @@
+#pragma once
+
+// Chooses a public port for a VM's new connection, and adds its flow.
+// Freestanding: this header also compiles for the BPF target.
+
+#include "agent/flow/admission.h"
+#include "agent/flow/tracking.h"
+
+namespace blocknat::flow {
+
+// NOLINTBEGIN(misc-definitions-in-headers): a BPF object has one translation unit.
+
+/// How long a Linux server may keep a connection in TIME_WAIT, timer slack included.
+inline constexpr int32_t kTimeWaitMs = 65'000;
+/// How long an answered DNS flow keeps its tuple from the VM's other sockets.
+inline constexpr int32_t kDnsLingerMs = 1000;
+/// The ports that open_flow tries.
+inline constexpr uint32_t kProbeCount = 24;
+
+enum class OpenResult : uint8_t {
+  /// Translate the packet as `context.flow` says.
+  Opened,
+  /// Refuse it with `context.refusal_reason`, and call count_refusal.
+  Refused,
+  /// The agent must search all ports, or obtain more.
+  NeedsPort,
+  /// The agent must enlarge the table.
+  NeedsSpace,
+};
+
+/// How suitable a tuple is for a new flow. Between the two limits, it is 1 more than the
+/// milliseconds for which an ended flow has been silent.
+inline constexpr int32_t kUnusable = 0;
+inline constexpr int32_t kUnused = INT32_MAX;
+
+constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_ms) {
+  const int32_t age_ms = control.get_age_ms(time_ms);
+  if (control.guest_epoch != vm.guest_epoch) {
+    return kUnusable;
+  }
+  if (control.state == FlowState::Answered) {
+    return age_ms >= kDnsLingerMs ? kUnused : kUnusable;
+  }
+  if (control.state != FlowState::Closed && control.state != FlowState::Held) {
+    return kUnusable;
+  }
+  return age_ms > kTimeWaitMs ? kUnused : (age_ms > 0 ? age_ms : 0) + 1;
+}
+
+inline uint32_t get_port_count(const VmState& vm, IpProtocol protocol) {
+  return load_shared(protocol == IpProtocol::Tcp ? vm.tcp_port_count : vm.datagram_port_count);
+}
+
+inline const PortRange* find_range(const Context& context, const VmState& vm, uint32_t position) {
+  const uint32_t index = position >> (vm.block_size_log2 & 15U);
+  const Bucket* const bucket = index < context.tables.bucket_count
+                                   ? find_bucket(context, context.tables.current_table, index)
+                                   : nullptr;
+  return bucket != nullptr ? &bucket->range : nullptr;
+}
+
+/// Copies `range` to `copy`. Returns false if it is unused or changing.
+inline bool copy_range(const PortRange* range, PortRange& copy) {
+  if (range == nullptr) {
+    return false;
+  }
+  copy.lease_id = load_shared(range->lease_id);
+  copy.address = load_shared(range->address);
+  copy.ports = load_shared(range->ports);
+  return copy.lease_id != 0 && copy.lease_id == load_shared(range->lease_id);
+}
+
+/// Rates the tuple of the VM's port at `position` toward the packet's destination. Unless that is
+/// kUnusable, `context.flow` has the tuple, and `context.slot` its record or kNoSlot.
+BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position) {
+  const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
+  PortRange range;
+  if (vm == nullptr || !copy_range(find_range(*context, *vm, position), range)) {
+    return kUnusable;
+  }
+  // Each destination sees the ports of a range in another secret order.
+  const uint64_t bits = compute_destination_hash(context->key, vm->hash_seed).value;
+  const uint64_t offset = position * (bits >> 16 | 1) + bits;
+  Key key = context->key;
+  key.local_address = range.address;
+  key.local_port = static_cast<uint16_t>(range.ports.first + (offset & (range.ports.count - 1U)));
+  Flow& flow = context->flow;
+  set_public_key(flow, key);
+  flow.lease_id = range.lease_id;
+  context->slot = find_public_key(*context, *vm);
+  if (context->slot == kNoSlot) {
+    return kUnused;
+  }
+  const Flow* const record = find_record(*context, context->slot);
+  if (record == nullptr) {
+    return kUnusable;
+  }
+  copy_flow(*record, flow);
+  return flow.get_key(Direction::Inbound) == key && flow.lease_id == range.lease_id
+             ? rate_record(flow.control, *vm, context->get_time_ms())
+             : kUnusable;
+}
+
+/// Returns true if the tuple that was claimed at `position` is still the VM's to use. The agent
+/// searches for a range's flows after it has closed the range, so one of them sees the other (S6).
+inline bool is_claim_valid(const Context& context, const VmState& vm, uint32_t position) {
+  const PortRange* const range = find_range(context, vm, position);
+  return range != nullptr && load_shared(range->lease_id) == context.flow.lease_id &&
+         position < get_port_count(vm, context.key.protocol) &&
+         have_same_bits(context.tables, load_shared(vm.tables));
+}
+
+/// Makes the claimed record in `context.slot` the packet's flow. If it has a predecessor,
+/// `context.flow` has that. Returns 0 if the private index is full.
+BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
+  VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
+  Flow* const record = vm != nullptr ? find_record(*context, context->slot) : nullptr;
+  if (record == nullptr) {
+    return 0;
+  }
+  Flow& flow = context->flow;
+  flow.private_address = context->key.local_address;
+  flow.private_port = context->key.local_port;
+  if (!link_private_key(*context, context->slot)) {
+    return 0;
+  }
+  Control control{.time_ms = context->get_time_ms(),
+                  .flags = context->key.is_dns(),
+                  .state = FlowState::Opening,
+                  .guest_epoch = vm->guest_epoch};
+  flow.sequence_shift = flow.timestamp_shift = 0;
+  if (flow.protocol == IpProtocol::Tcp) {
+    if (has_predecessor != 0) {
+      choose_tcp_shift(*context, flow.vm_end, flow.vm_timestamp);
+    }
+    record_first_syn(*context, control);
+    control.flags |= has_predecessor != 0 ? kHasOwnPredecessor : 0;
+  }
+  if (!publish_record(*context, *record, control)) {
+    return 0;
+  }
+  add_shared(vm->created_count, 1);
+  add_shared(vm->live_count, 1);
+  consume_rate_token(*vm, context->time_ns);
+  if (vm->has_flow_log) {
+    report_flow_event(*context, FlowEvent::Created);
+  }
+  return 1;
+}
+
+/// Takes the record that probe_port has found, for the packet's flow.
+BLOCKNAT_FLOW_STEP int reuse_record(Context* context, uint32_t position) {
+  VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
+  Flow* const record = vm != nullptr ? find_record(*context, context->slot) : nullptr;
+  if (record == nullptr) {
+    return static_cast<int>(OpenResult::NeedsPort);
+  }
+  Control control = context->flow.control;
+  const FlowState old_state = control.state;
+  const bool is_recent = control.get_age_ms(context->get_time_ms()) <= kTimeWaitMs;
+  control.state = FlowState::Claimed;
+  control.time_ms = context->get_time_ms();
+  if (!commit_control(*context, *record, control)) {
+    return static_cast<int>(OpenResult::NeedsPort);
+  }
+  record_transition(*context, *vm, old_state, FlowEvent::Closed);
+  const bool is_valid = is_claim_valid(*context, *vm, position);
+  if (is_valid && start_flow(context, is_recent) != 0) {
+    return static_cast<int>(OpenResult::Opened);
+  }
+  control.state = FlowState::Held;
+  commit_control(*context, *record, control);
+  return static_cast<int>(is_valid ? OpenResult::NeedsSpace : OpenResult::NeedsPort);
+}
+
+/// Adds a record for the packet's flow, on the tuple that probe_port has found unused.
+BLOCKNAT_FLOW_STEP int add_record(Context* context, uint32_t position) {
+  VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
+  if (vm == nullptr) {
+    return static_cast<int>(OpenResult::NeedsPort);
+  }
+  // The flows that have yet to move must fit too.
+  constexpr uint32_t kMaxFlowsPerBucketWhileMoving = 7;
+  const bool has_space =
+      context->tables.previous_bucket_count == 0 ||
+      load_shared(vm->record_count) <
+          static_cast<int32_t>(context->tables.bucket_count * kMaxFlowsPerBucketWhileMoving);
+  const Slot slot = has_space ? claim_record(*context, *vm) : kNoSlot;
+  if (slot == kNoSlot) {
+    return static_cast<int>(OpenResult::NeedsSpace);
+  }
+  context->slot = slot;
+  const bool is_valid =
+      find_public_key(*context, *vm, slot) == kNoSlot && is_claim_valid(*context, *vm, position);
+  if (is_valid && start_flow(context, 0) != 0) {
+    return static_cast<int>(OpenResult::Opened);
+  }
+  free_record(*context, *vm, slot);
+  return static_cast<int>(is_valid ? OpenResult::NeedsSpace : OpenResult::NeedsPort);
+}
+
+/// Opens the flow on the tuple that probe_port has just rated usable.
+inline OpenResult take_port(Context& context, uint32_t position) {
+  return static_cast<OpenResult>(context.slot == kNoSlot ? add_record(&context, position)
+                                                         : reuse_record(&context, position));
+}
+
+inline DestinationGroup* find_destination_group(const Context& context, const VmState& vm) {
+  Bucket* const bucket = find_bucket(context, context.tables.current_table,
+                                     compute_destination_hash(context.key, vm.hash_seed));
+  return bucket != nullptr ? &bucket->destinations : nullptr;
+}
+
+/// Tells the agent what the flow that has opened at `position` says about the VM's needs.
+BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t position, int32_t rating) {
+  VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
+  DestinationGroup* const group = vm != nullptr ? find_destination_group(*context, *vm) : nullptr;
+  if (group == nullptr) {
+    return 0;
+  }
+  store_shared(group->cursor, position + 1);
+  bool calls_for_ports = rating != kUnused;
+  if (context->key.is_dns()) {
+    calls_for_ports = true;
+    const uint64_t bit = uint64_t{1}
+                         << (compute_destination_hash(context->key, vm->hash_seed).value & 63);
+    store_shared(vm->dns_server_bits, load_shared(vm->dns_server_bits) | bit);
+  } else if (const int32_t tuple_count = load_shared(group->tuple_count);
+             tuple_count > load_shared(vm->peak_tuple_count)) {
+    calls_for_ports = true;
+    store_shared(vm->peak_tuple_count, tuple_count);
+  }
+  const bool has_new_demand =
+      calls_for_ports && static_cast<int32_t>(add_shared(vm->demand_count, 1) -
+                                              load_shared(vm->demand_threshold)) >= 0;
+  if ((has_new_demand || load_shared(vm->record_count) > load_shared(vm->record_threshold)) &&
+      load_shared(vm->has_signal) == 0 && replace_shared(vm->has_signal, 0U, 1U)) {
+    signal_agent(*context);
+  }
+  return 0;
+}
+
+/// The state of a search for a port.
+struct PortSearch {
+  uint32_t port_count;
+  uint32_t first_position;
+  /// The search ends at a tuple with this rating.
+  int32_t sufficient_rating;
+  int32_t best_rating;
+  uint32_t best_position;
+  OpenResult result;
+};
+
+/// TCP goes through the ports in turn, which reaches the oldest tuple first. The others start at a
+/// random port.
+inline PortSearch start_port_search(Context& context, const VmState& vm) {
+  context.tables = load_shared(vm.tables);
+  const DestinationGroup* const group =
+      context.tables.bucket_count != 0 ? find_destination_group(context, vm) : nullptr;
+  if (group == nullptr) {
+    return {.result = OpenResult::NeedsSpace};
+  }
+  const uint32_t port_count = get_port_count(vm, context.key.protocol);
+  const uint32_t cursor = load_shared(group->cursor);
+  // Once nearly every tuple has a record, a longer search finds nothing better.
+  const bool is_saturated = load_shared(group->tuple_count) >=
+                            static_cast<int32_t>(port_count - port_count / kProbeCount);
+  constexpr int32_t kSaturatedRating = 100;
+  return {.port_count = port_count,
+          .first_position =
+              context.key.protocol == IpProtocol::Tcp && cursor != 0 ? cursor : context.random_bits,
+          .sufficient_rating = is_saturated ? kSaturatedRating : kUnused,
+          .result = OpenResult::NeedsPort};
+}
+
+/// Returns 1 if the flow has opened at `position`.
+BLOCKNAT_FLOW_STEP int try_port(Context* context, PortSearch* search, uint32_t position) {
+  if (context == nullptr || search == nullptr) {
+    return 0;
+  }
+  const int32_t rating = probe_port(context, position);
+  if (rating >= search->sufficient_rating) {
+    const OpenResult result = take_port(*context, position);
+    search->result = result != OpenResult::NeedsPort ? result : search->result;
+    if (result == OpenResult::Opened) {
+      record_demand(context, position, rating);
+      return 1;
+    }
+  } else if (rating > search->best_rating) {
+    search->best_rating = rating;
+    search->best_position = position;
+  }
+  return 0;
+}
+
+/// Falls back to the oldest ended flow that the search has seen.
+inline OpenResult finish_port_search(Context& context, PortSearch& search) {
+  if (search.best_rating != kUnusable) {
+    search.sufficient_rating = kUnusable + 1;
+    try_port(&context, &search, search.best_position);
+  }
+  return search.result;
+}
+
+/// Opens a flow for an outbound packet that track_packet gave NoFlow, and that can_open_flow.
+inline OpenResult open_flow(Context& context, const VmState& vm) {
+  if (admit_flow(&context) == 0) {
+    return OpenResult::Refused;
+  }
+  PortSearch search = start_port_search(context, vm);
+  if (search.port_count == 0) {
+    return search.result;
+  }
+  constexpr uint32_t kSequentialProbeCount = 4;
+#pragma nounroll
+  for (uint32_t probe = 0; probe < kProbeCount; ++probe) {
+    const uint32_t position = probe < kSequentialProbeCount
+                                  ? search.first_position + probe
+                                  : (context.random_bits + probe) * 0x9e3779b1U >> 4;
+    if (try_port(&context, &search, position % search.port_count) != 0) {
+      return OpenResult::Opened;
+    }
+  }
+  return finish_port_search(context, search);
+}
+
+// NOLINTEND(misc-definitions-in-headers)
+
+}  // namespace blocknat::flow

@@ -1,0 +1,39 @@
+#pragma once
+
+// Why flows are refused, start and end. The values are part of the table layout.
+// Freestanding: this header also compiles for the BPF target.
+
+#include <stdint.h>
+
+namespace blocknat::flow {
+
+/// Why a new connection was answered with a reset or an ICMP unreachable.
+enum class RefusalReason : uint8_t {
+  /// No port is free for the destination, and the control plane grants no further block.
+  PoolExhausted,
+  /// No port is free for the destination, and the control plane is unreachable.
+  ControlPlaneDown,
+  GrantTimeout,
+  PendingQueueFull,
+  VmPortLimit,
+  VmFlowLimit,
+  VmRateLimit,
+  FlowTableFull,
+  ForbiddenDestination,
+  /// The agent has more packets than it can translate, and serves the existing flows first.
+  Overloaded,
+  /// A UDP or ICMP flow, while the blocks on hand and the free ones await the end of a probation.
+  BlockProbation,
+  /// The flow needs another block or a larger table, and only the kernel program is running.
+  AgentDown,
+  VmSuspended,
+  DeniedDestination,
+  /// A controller runs a release that cannot lease a block to one VM.
+  ControllersOutdated,
+  Count,
+};
+
+/// Every event but Created ends the flow.
+enum class FlowEvent : uint8_t { Created, Closed, Reset, IdleTimeout, VmRemoved, LeaseLost };
+
+}  // namespace blocknat::flow

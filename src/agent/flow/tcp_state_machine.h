@@ -1,0 +1,283 @@
+#pragma once
+
+// The states of a TCP flow. packet/tcp_tracking.h has the sequence checks.
+// Freestanding: this header also compiles for the BPF target.
+
+#include "agent/flow/layout.h"
+#include "packet/tcp_options.h"
+#include "packet/tcp_tracking.h"
+
+namespace blocknat::flow {
+
+// Control::flags of a TCP flow.
+inline constexpr uint8_t kVmSentReset = 1;
+inline constexpr uint8_t kRemoteSentReset = 2;
+inline constexpr uint8_t kVmSentFin = 4;
+inline constexpr uint8_t kRemoteSentFin = 8;
+inline constexpr uint8_t kHasWindowScale = 16;
+/// The same guest had the previous connection on this tuple.
+inline constexpr uint8_t kHasOwnPredecessor = 32;
+/// In state Opening: the peer still has a connection that ends at `remote_end` and `vm_timestamp`.
+inline constexpr uint8_t kHasStalePeer = 64;
+/// In later states: the peer closed first, so it ends in TIME_WAIT.
+inline constexpr uint8_t kHasActiveClosePeer = 64;
+/// The VM has sent a SYN with `syn_digest` on the synchronized connection.
+inline constexpr uint8_t kHasNewSyn = 128;
+
+enum class TcpVerdict : uint8_t {
+  Forward,
+  /// Forward the segment, which does not refresh the flow (RFC 7857, section 7.1).
+  ForwardOnly,
+  /// Drop the segment: it does not belong to the connection.
+  OutOfWindow,
+  /// Drop the segment and reset its sender, which still has an earlier connection on this tuple.
+  StaleConnection,
+  /// The segment is a SYN that needs a flow of its own.
+  NewConnection,
+};
+
+/// The TCP fields of a Flow, unpacked.
+struct TcpConnection {
+  TcpPeerState vm;
+  TcpPeerState remote;
+  FlowState state;
+  uint8_t flags;
+  uint16_t syn_digest;
+};
+
+constexpr TcpConnection unpack_connection(const Flow& flow) {
+  const uint8_t flags = flow.control.flags;
+  return {.vm = {flow.vm_end, flow.vm_acknowledgment, flow.vm_max_window, flow.vm_window_scale,
+                 (flags & kVmSentFin) != 0},
+          .remote = {flow.remote_end, flow.remote_acknowledgment, flow.remote_max_window,
+                     flow.remote_window_scale, (flags & kRemoteSentFin) != 0},
+          .state = flow.control.state,
+          .flags = flags,
+          .syn_digest = flow.syn_digest};
+}
+
+constexpr void pack_connection(const TcpConnection& connection, Flow& flow, Control& control) {
+  flow.vm_end = connection.vm.end;
+  flow.vm_acknowledgment = connection.vm.acknowledgment;
+  flow.vm_max_window = connection.vm.max_window;
+  flow.vm_window_scale = connection.vm.window_scale;
+  flow.remote_end = connection.remote.end;
+  flow.remote_acknowledgment = connection.remote.acknowledgment;
+  flow.remote_max_window = connection.remote.max_window;
+  flow.remote_window_scale = connection.remote.window_scale;
+  flow.syn_digest = connection.syn_digest;
+  control.state = connection.state;
+  control.flags = static_cast<uint8_t>((connection.flags & ~(kVmSentFin | kRemoteSentFin)) |
+                                       connection.vm.has_sent_fin * kVmSentFin |
+                                       connection.remote.has_sent_fin * kRemoteSentFin);
+}
+
+constexpr bool is_initial_syn(uint8_t flags) {
+  return (flags & (kTcpSyn | kTcpAck | kTcpRst | kTcpFin)) == kTcpSyn;
+}
+
+constexpr uint16_t compute_syn_digest(uint32_t sequence) {
+  return static_cast<uint16_t>(sequence * 0x9e3779b1U >> 16);
+}
+
+/// The window of a SYN is not scaled; this returns the scaled value that covers it.
+constexpr uint16_t scale_down_window(uint32_t window, uint8_t window_scale) {
+  const uint32_t scaled_window = (window + (1U << window_scale) - 1) >> window_scale;
+  return static_cast<uint16_t>(scaled_window < UINT16_MAX ? scaled_window : UINT16_MAX);
+}
+
+constexpr uint8_t get_reset_flag(Direction direction) {
+  return direction == Direction::Outbound ? kVmSentReset : kRemoteSentReset;
+}
+
+/// Returns the connection after the VM's SYN. `window_scale` is its option or kNoWindowScale.
+/// Until the SYN-ACK, `remote.acknowledgment` is the number after the SYN.
+constexpr TcpConnection start_connection(const TcpSegment& syn, uint8_t window_scale) {
+  const bool has_window_scale = window_scale != kNoWindowScale;
+  window_scale = has_window_scale ? window_scale : 0;
+  return {.vm = {.end = syn.end,
+                 .max_window = scale_down_window(syn.window, window_scale),
+                 .window_scale = window_scale},
+          .remote = {.acknowledgment = syn.sequence + 1},
+          .state = FlowState::Opening,
+          .flags = has_window_scale ? kHasWindowScale : uint8_t{0},
+          .syn_digest = compute_syn_digest(syn.sequence)};
+}
+
+constexpr bool acknowledges_syn(const TcpConnection& connection, const TcpSegment& segment) {
+  return (segment.flags & kTcpAck) &&
+         is_sequence_between(segment.acknowledgment, connection.remote.acknowledgment,
+                             connection.vm.end);
+}
+
+constexpr void record_syn_ack(TcpConnection& connection, const TcpSegment& segment,
+                              uint8_t window_scale) {
+  if (!(connection.flags & kHasWindowScale) || window_scale == kNoWindowScale) {
+    window_scale = 0;
+    connection.vm.max_window = scale_down_window(get_scaled_window(connection.vm), 0);
+    connection.vm.window_scale = 0;
+  }
+  connection.vm.acknowledgment = segment.sequence + 1;
+  connection.vm.has_sent_fin = false;
+  connection.remote = {.end = segment.end,
+                       .acknowledgment = segment.acknowledgment,
+                       .max_window = scale_down_window(segment.window, window_scale),
+                       .window_scale = window_scale};
+  connection.state = FlowState::SynReceived;
+  connection.flags &= kHasWindowScale;
+}
+
+constexpr TcpVerdict record_reset(TcpConnection& connection, Direction direction) {
+  connection.flags |= get_reset_flag(direction);
+  connection.state = FlowState::Closed;
+  return TcpVerdict::Forward;
+}
+
+/// Handles a SYN of a socket that has a flow.
+constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSegment& syn) {
+  const uint16_t digest = compute_syn_digest(syn.sequence);
+  if (connection.state == FlowState::Established || connection.state == FlowState::HalfClosed) {
+    // The VM has forgotten the connection, or the SYN is late. The peer's answer shows which.
+    connection.flags |= digest != connection.syn_digest ? kHasNewSyn : 0;
+    connection.syn_digest = digest;
+    return TcpVerdict::Forward;
+  }
+  constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
+  if (digest != connection.syn_digest || (connection.flags & (kVmSentReset | kRemoteSentReset)) ||
+      !is_sequence_between(syn.sequence, connection.vm.end - kMaxDuplicateDistance,
+                           connection.vm.end - 1)) {
+    return TcpVerdict::NewConnection;
+  }
+  // A retransmission omits the data of a Fast Open SYN, which the peer may still acknowledge.
+  connection.vm.end = is_sequence_after(syn.end, connection.vm.end) ? syn.end : connection.vm.end;
+  return TcpVerdict::Forward;
+}
+
+constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction direction,
+                                           const TcpSegment& segment, uint8_t window_scale) {
+  const bool is_reset = segment.flags & kTcpRst;
+  const bool has_own_predecessor = connection.flags & kHasOwnPredecessor;
+  if (direction == Direction::Outbound) {
+    if (is_reset && is_sequence_between(segment.sequence, connection.remote.acknowledgment,
+                                        connection.vm.end)) {
+      return record_reset(connection, direction);
+    }
+    return is_reset && has_own_predecessor ? TcpVerdict::ForwardOnly : TcpVerdict::OutOfWindow;
+  }
+  if (!acknowledges_syn(connection, segment)) {
+    if (is_reset || !(segment.flags & kTcpAck)) {
+      return TcpVerdict::OutOfWindow;
+    }
+    // The VM answers with a reset and repeats its SYN (RFC 9293, section 3.10.7.3), but it must not
+    // see a segment of another guest's connection.
+    return has_own_predecessor && segment.end == segment.sequence ? TcpVerdict::ForwardOnly
+                                                                  : TcpVerdict::StaleConnection;
+  }
+  if (is_reset) {
+    return record_reset(connection, direction);
+  }
+  if (!(segment.flags & kTcpSyn)) {
+    return TcpVerdict::OutOfWindow;
+  }
+  record_syn_ack(connection, segment, window_scale);
+  return TcpVerdict::Forward;
+}
+
+constexpr TcpVerdict handle_reset(TcpConnection& connection, Direction direction,
+                                  const TcpPeerState& sender, const TcpPeerState& receiver,
+                                  uint32_t sequence) {
+  if (!is_sequence_in_window(sender, receiver, sequence)) {
+    return TcpVerdict::OutOfWindow;
+  }
+  // The receiver answers any other reset in the window with a challenge ACK (RFC 5961).
+  return is_sequence_between(sequence, receiver.acknowledgment - sender.has_sent_fin, sender.end)
+             ? record_reset(connection, direction)
+             : TcpVerdict::ForwardOnly;
+}
+
+constexpr void advance_synchronized_state(TcpConnection& connection) {
+  const TcpPeerState& vm = connection.vm;
+  const TcpPeerState& remote = connection.remote;
+  if (!vm.has_sent_fin || !remote.has_sent_fin) {
+    connection.state =
+        vm.has_sent_fin || remote.has_sent_fin ? FlowState::HalfClosed : FlowState::Established;
+  } else {
+    connection.state = vm.acknowledgment == remote.end && remote.acknowledgment == vm.end
+                           ? FlowState::Closed
+                           : FlowState::Closing;
+  }
+}
+
+/// Validates and records a segment. `window_scale` matters only for a SYN-ACK.
+template <Direction PacketDirection>
+[[gnu::always_inline]] constexpr TcpVerdict advance_tcp_state(TcpConnection& connection,
+                                                              TcpSegment segment,
+                                                              uint8_t window_scale) {
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
+  TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
+  if (connection.state == FlowState::Established &&
+      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) [[likely]] {
+    return track_tcp_segment(sender, receiver, segment) ? TcpVerdict::Forward
+                                                        : TcpVerdict::OutOfWindow;
+  }
+  if (kIsOutbound && is_initial_syn(segment.flags)) {
+    return handle_repeated_syn(connection, segment);
+  }
+  const bool answers_new_syn =
+      !kIsOutbound && (connection.flags & kHasNewSyn) && (segment.flags & (kTcpSyn | kTcpRst)) &&
+      compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest;
+  if (answers_new_syn) {
+    // The peer has forgotten the connection too.
+    connection.vm.end = connection.remote.acknowledgment = segment.acknowledgment;
+  }
+  if (connection.state == FlowState::Opening || answers_new_syn) {
+    return advance_opening_state(connection, PacketDirection, segment, window_scale);
+  }
+  if (segment.flags & kTcpRst) {
+    return handle_reset(connection, PacketDirection, sender, receiver, segment.sequence);
+  }
+  if (!(segment.flags & kTcpAck)) {
+    return TcpVerdict::OutOfWindow;
+  }
+  if (connection.state == FlowState::SynReceived) {
+    // A server with SYN cookies may answer a repeated SYN with another sequence number. Both
+    // SYN-ACKs pass, and the VM's acknowledgment shows which one it accepted.
+    if (!kIsOutbound && (segment.flags & kTcpSyn)) {
+      constexpr uint32_t kMaxSynDataLength = UINT16_MAX;
+      const bool is_answer =
+          (acknowledges_syn(connection, segment) ||
+           compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest) &&
+          connection.vm.end - segment.acknowledgment <= kMaxSynDataLength;
+      return is_answer ? TcpVerdict::Forward : TcpVerdict::OutOfWindow;
+    }
+    if (kIsOutbound && is_sequence_in_window(sender, receiver, segment.sequence) &&
+        !is_sequence_between(segment.acknowledgment, sender.acknowledgment, receiver.end)) {
+      sender.acknowledgment = receiver.end = segment.acknowledgment;
+    }
+  }
+  if (segment.flags & kTcpSyn) {
+    segment.window = 0;
+  }
+  if (!track_tcp_segment(sender, receiver, segment)) {
+    return TcpVerdict::OutOfWindow;
+  }
+  if ((segment.flags & kTcpFin) && segment.end == sender.end && !sender.has_sent_fin) {
+    sender.has_sent_fin = true;
+    if (!kIsOutbound && !(receiver.has_sent_fin && sender.acknowledgment == receiver.end)) {
+      connection.flags |= kHasActiveClosePeer;
+    }
+  }
+  if (connection.state == FlowState::Closed) {
+    if ((connection.flags & (kVmSentReset | kRemoteSentReset)) == get_reset_flag(PacketDirection)) {
+      // The reset was forged. The transitory timeout applies until a further segment arrives.
+      connection.flags &= static_cast<uint8_t>(~get_reset_flag(PacketDirection));
+      connection.state = FlowState::Closing;
+    }
+  } else if (connection.state != FlowState::SynReceived || kIsOutbound) {
+    advance_synchronized_state(connection);
+  }
+  return TcpVerdict::Forward;
+}
+
+}  // namespace blocknat::flow

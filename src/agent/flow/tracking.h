@@ -1,0 +1,240 @@
+#pragma once
+
+// Matches a packet to its flow, and records it there.
+// Freestanding: this header also compiles for the BPF target.
+
+#include "agent/flow/table.h"
+#include "agent/flow/tcp_state_machine.h"
+
+namespace blocknat::flow {
+
+// NOLINTBEGIN(misc-definitions-in-headers): a BPF object has one translation unit.
+
+enum class Verdict : uint8_t {
+  /// Translate the packet as `context.flow` says.
+  Forward,
+  /// An outbound packet may open a flow, if can_open_flow says so.
+  NoFlow,
+  /// The packet belongs to an ended flow, and has restarted its hold (S10).
+  Held,
+  LeaseMismatch,
+  OutOfWindow,
+  /// See TcpVerdict.
+  StaleConnection,
+  /// Only in the kernel: the flow has timed out, unless the agent knows of an outage.
+  Expired,
+  /// The flow changed during every attempt to update it.
+  Contended,
+};
+
+/// Returns true if the VM may send from `address`.
+inline bool owns_address(const VmState& vm, uint32_t address) {
+  if (address == vm.address) [[likely]] {
+    return true;
+  }
+  for (uint32_t index = 0; index < kMaxAdditionalPrefixes && index < vm.prefix_count; ++index) {
+    if (vm.prefixes[index].contains_address(address)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// `lane` is the caller's CPU.
+inline void count_traffic(VmState& vm, Direction direction, uint32_t lane, uint32_t packet_count,
+                          uint32_t byte_count) {
+  TrafficCounters& counters = vm.traffic[lane % kTrafficLaneCount];
+  add_shared(counters.packets[static_cast<uint32_t>(direction)], packet_count);
+  add_shared(counters.bytes[static_cast<uint32_t>(direction)], byte_count);
+}
+
+constexpr TcpShift get_tcp_shift(const Flow& flow) {
+  return {flow.sequence_shift, flow.timestamp_shift};
+}
+
+/// Records the SYN in `context` as the start of the connection in `context.flow`.
+inline void record_first_syn(Context& context, Control& control) {
+  Flow& flow = context.flow;
+  TcpSegment syn = context.segment;
+  syn.sequence += uint32_t{flow.sequence_shift} << 16;
+  syn.end += uint32_t{flow.sequence_shift} << 16;
+  pack_connection(start_connection(syn, context.options.window_scale), flow, control);
+  flow.vm_timestamp =
+      static_cast<uint16_t>((context.options.timestamp >> 16) + flow.timestamp_shift);
+}
+
+/// Shifts the SYN in `context` past a connection that ended at `old_end` and `old_timestamp`, so
+/// that a peer in TIME_WAIT accepts it. The distance exceeds the old connection's window.
+inline void choose_tcp_shift(Context& context, uint32_t old_end, uint16_t old_timestamp) {
+  const uint32_t distance = 0x100 + (context.random_bits >> 20);
+  context.flow.sequence_shift =
+      static_cast<uint16_t>((old_end >> 16) + distance - (context.segment.sequence >> 16));
+  context.flow.timestamp_shift =
+      static_cast<uint16_t>(old_timestamp + 3 - (context.options.timestamp >> 16));
+}
+
+template <Direction PacketDirection>
+TcpVerdict track_segment(Context& context, Control& control) {
+  Flow& flow = context.flow;
+  TcpSegment segment = context.segment;
+  if constexpr (PacketDirection == Direction::Outbound) {
+    segment.sequence += uint32_t{flow.sequence_shift} << 16;
+    segment.end += uint32_t{flow.sequence_shift} << 16;
+  }
+  TcpConnection connection = unpack_connection(flow);
+  const TcpVerdict verdict =
+      advance_tcp_state<PacketDirection>(connection, segment, context.options.window_scale);
+  if (verdict != TcpVerdict::Forward) {
+    return verdict;
+  }
+  pack_connection(connection, flow, control);
+  if (PacketDirection == Direction::Outbound && needs_tcp_options(segment.flags)) {
+    if (connection.state == FlowState::Opening && (connection.flags & kHasStalePeer)) {
+      choose_tcp_shift(context, flow.remote_end, flow.vm_timestamp);
+      record_first_syn(context, control);
+    } else if (context.options.has_timestamp) {
+      flow.vm_timestamp =
+          static_cast<uint16_t>((context.options.timestamp >> 16) + flow.timestamp_shift);
+    }
+  }
+  return verdict;
+}
+
+template <Direction PacketDirection>
+constexpr void track_datagram(const Key& key, Control& control) {
+  if (key.is_dns()) {
+    constexpr bool kIsQuery = PacketDirection == Direction::Outbound;
+    if (control.flags != (kIsQuery ? UINT8_MAX : 0)) {
+      control.flags = static_cast<uint8_t>(control.flags + (kIsQuery ? 1 : -1));
+    }
+  }
+  if (PacketDirection == Direction::Inbound || control.state == FlowState::Answered) {
+    control.state =
+        key.is_dns() && control.flags == 0 ? FlowState::Answered : FlowState::Established;
+  }
+}
+
+/// Returns true if the peer of the ended `context.flow` has sent the inbound packet.
+inline bool is_from_former_peer(const Context& context) {
+  const TcpConnection connection = unpack_connection(context.flow);
+  return context.key.protocol != IpProtocol::Tcp || acknowledges_syn(connection, context.segment) ||
+         is_sequence_in_window(connection.remote, connection.vm, context.segment.sequence);
+}
+
+/// The words of a Flow that packets change.
+struct TrackedWords {
+  uint32_t values[8];
+};
+
+inline TrackedWords& view_tracked_words(Flow& flow) {
+  static_assert(__builtin_offsetof(Flow, private_port) + sizeof(TrackedWords) == sizeof(Flow));
+  return *reinterpret_cast<TrackedWords*>(&flow.private_port);
+}
+
+/// Applies the packet to `context.flow`, and commits the result to its record.
+template <Direction PacketDirection>
+Verdict update_flow(Context& context) {
+  VmState* const vm = find_vm_state(context);
+  Flow* const record = find_record(context, context.slot);
+  if (vm == nullptr || record == nullptr) {
+    return Verdict::Contended;
+  }
+  Flow& flow = context.flow;
+  const FlowState old_state = flow.control.state;
+  const uint32_t time_ms = context.get_time_ms();
+  Control control = flow.control;
+  control.time_ms = control.get_age_ms(time_ms) > 0 ? time_ms : control.time_ms;
+  if constexpr (PacketDirection == Direction::Inbound) {
+    if (old_state == FlowState::Claimed || old_state == FlowState::Free) {
+      return Verdict::Contended;
+    }
+    if (flow.lease_id != context.lease_id) {
+      return Verdict::LeaseMismatch;
+    }
+    if (!is_forwarding(old_state) || control.guest_epoch != vm->guest_epoch) {
+      if (!is_from_former_peer(context)) {
+        return Verdict::OutOfWindow;
+      }
+      return commit_control(context, *record, control) ? Verdict::Held : Verdict::Contended;
+    }
+#ifdef __bpf__
+    if (flow.control.get_age_ms(time_ms) >
+        vm->timeouts.get_idle_timeout_ms(flow.protocol, old_state)) {
+      return Verdict::Expired;
+    }
+#endif
+  }
+  Verdict verdict = Verdict::Forward;
+  if (flow.protocol != IpProtocol::Tcp) {
+    track_datagram<PacketDirection>(context.key, control);
+  } else {
+    TrackedWords old_words;
+    __builtin_memcpy(&old_words, &view_tracked_words(flow), sizeof old_words);
+    switch (track_segment<PacketDirection>(context, control)) {
+      case TcpVerdict::Forward:
+        break;
+      case TcpVerdict::ForwardOnly:
+        return Verdict::Forward;
+      case TcpVerdict::OutOfWindow:
+        return Verdict::OutOfWindow;
+      case TcpVerdict::StaleConnection:
+        return Verdict::StaleConnection;
+      case TcpVerdict::NewConnection:
+        control.state = FlowState::Held;
+        verdict = Verdict::NoFlow;
+    }
+    // A closed flow's record may pass to a new flow at any moment.
+    if (control.state != FlowState::Closed || old_state != FlowState::Closed) {
+#pragma unroll
+      for (uint32_t index = 0; index < sizeof old_words / sizeof(uint32_t); ++index) {
+        const uint32_t word = load_shared(view_tracked_words(flow).values[index]);
+        if (word != old_words.values[index]) {
+          store_shared(view_tracked_words(*record).values[index], word);
+        }
+      }
+    }
+  }
+  if (!commit_control(context, *record, control)) {
+    return Verdict::Contended;
+  }
+  if (control.state != old_state) {
+    const bool is_reset = verdict == Verdict::NoFlow || (context.segment.flags & kTcpRst) != 0;
+    record_transition(context, *vm, old_state, is_reset ? FlowEvent::Reset : FlowEvent::Closed);
+  }
+  return verdict;
+}
+
+BLOCKNAT_FLOW_STEP int update_outbound_flow(Context* context) {
+  return static_cast<int>(context != nullptr ? update_flow<Direction::Outbound>(*context)
+                                             : Verdict::Contended);
+}
+
+BLOCKNAT_FLOW_STEP int update_inbound_flow(Context* context) {
+  return static_cast<int>(context != nullptr ? update_flow<Direction::Inbound>(*context)
+                                             : Verdict::Contended);
+}
+
+/// Finds the flow of a TCP, UDP or ICMP echo packet, validates the packet and records it. The
+/// caller has checked `vm.is_attached` and owns_address for an outbound packet.
+template <Direction PacketDirection>
+Verdict track_packet(Context& context, const VmState& vm) {
+  constexpr uint32_t kMaxAttempts = 8;
+#pragma nounroll
+  for (uint32_t attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    if (find_flow<PacketDirection>(context, vm)) {
+      const auto verdict = static_cast<Verdict>(PacketDirection == Direction::Outbound
+                                                    ? update_outbound_flow(&context)
+                                                    : update_inbound_flow(&context));
+      if (verdict != Verdict::Contended) [[likely]] {
+        return verdict;
+      }
+    } else if (have_same_bits(context.tables, load_shared(vm.tables))) {
+      return Verdict::NoFlow;
+    }
+  }
+  return Verdict::Contended;
+}
+
+// NOLINTEND(misc-definitions-in-headers)
+
+}  // namespace blocknat::flow

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "agent/flow/layout.h"
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace blocknat::nat {
+
+/// A VM's position in a TableStore. It is nonzero, and is reused once a removed VM has no lease.
+using VmIndex = std::uint16_t;
+
+struct TranslatorOptions {
+  /// Keys the hash tables and the choice of ports. It must be secret in production.
+  std::uint64_t seed = 1;
+  /// The largest IPv4 packet that fits the tunnel. The TCP MSS is clamped to it.
+  std::uint32_t tunnel_mtu = 1500;
+  /// Larger inbound packets without DF are fragmented.
+  std::uint32_t vm_mtu = 1500;
+  /// Limits for the whole host. Tables grow on demand.
+  std::uint32_t max_flows = 4'000'000;
+  std::uint32_t max_pending_packets = 8192;
+  /// The size of an idle VM's table, which is the burst that needs no help from the agent.
+  std::uint32_t min_bucket_count = 32;
+  /// How long a first packet waits for a grant before it is refused.
+  Duration pending_timeout = 500ms;
+};
+
+/// A gateway's declared settings.
+struct GatewayConfig {
+  GatewayId id;
+  std::uint32_t block_size = 64;
+  /// The floor in force, which is below the declared one if the floors do not fit the pool.
+  std::uint32_t min_ports_per_vm = 64;
+  /// For the following three limits, 0 means unlimited.
+  std::uint32_t max_ports_per_vm = 0;
+  std::uint32_t max_flows_per_vm = 0;
+  std::uint32_t max_connection_rate_per_vm = 0;
+  Duration reuse_delay = 60s;
+  Duration tcp_established_timeout = 7440s;
+  Duration tcp_transitory_timeout = 60s;
+  Duration udp_timeout = 120s;
+  Duration icmp_timeout = 60s;
+  /// Enables TranslatorSink::record_flow_event.
+  bool flow_log = false;
+  /// At most flow::kMaxDeniedDestinations count.
+  std::vector<flow::DeniedDestination> denied_destinations;
+
+  bool operator==(const GatewayConfig&) const = default;
+};
+
+inline constexpr std::uint32_t kNoBlockLimit = UINT32_MAX;
+
+/// What the control plane says about one VM's share of its gateway's pool.
+struct PoolStatus {
+  /// The most blocks that the VM may hold now. At the limit, a connection that needs another block
+  /// is refused at once. Blocks above the limit get no new flows, and are released when idle.
+  std::uint32_t block_limit = kNoBlockLimit;
+  /// Another block would not be granted now, whatever `block_limit` is.
+  bool is_grant_denied = false;
+  /// The pool is nearly empty: keep little headroom, and release spare blocks without delay.
+  bool is_under_pressure = false;
+  /// `block_limit` does not apply to the ports below the floor plus this number.
+  std::uint32_t light_vm_ports = 0;
+  /// Every free block needs probation, so a grant would not help UDP or ICMP now.
+  bool lacks_ready_blocks = false;
+
+  bool operator==(const PoolStatus&) const = default;
+};
+
+struct VmConfig {
+  VmId id;
+  GatewayId gateway_id;
+  Ipv4Address address;
+  /// The caller's handle of the VM's packet port, returned with each packet for the VM.
+  std::uint64_t port_handle = 0;
+  /// At most flow::kMaxAdditionalPrefixes count.
+  std::vector<flow::AddressPrefix> additional_prefixes;
+  /// Ends the VM's flows, and refuses new ones.
+  bool is_suspended = false;
+};
+
+enum class LeaseState : std::uint8_t {
+  Active,
+  /// The block gets no new flows, and is released as soon as it is idle.
+  Draining,
+  /// The block's flows end, and it is released when their holds have ended.
+  Withdrawn,
+};
+
+struct LeaseConfig {
+  LeaseId id;
+  GatewayId gateway_id;
+  Ipv4Address address;
+  /// A multiple of `port_count`.
+  std::uint16_t first_port = 0;
+  std::uint16_t port_count = 64;
+  /// The owner of each equal slice of the block. Empty for a block that release 0.1.0 shared among
+  /// the gateway's VMs, which gets no new flows.
+  std::vector<VmId> vm_ids;
+  LeaseState state = LeaseState::Active;
+  /// The block gets no UDP or ICMP flow for the longer of `reuse_delay` and `min_probation` (S11).
+  bool needs_probation = false;
+  Duration min_probation{};
+};
+
+}  // namespace blocknat::nat

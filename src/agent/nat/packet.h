@@ -1,0 +1,47 @@
+#pragma once
+
+// How packets enter and leave a Translator.
+
+#include <cstdint>
+#include <span>
+
+#include "agent/nat/config.h"
+#include "agent/nat/status.h"
+
+namespace blocknat::nat {
+
+class Translator;
+
+/// Receives the packets that a Translator generates or has buffered: refusals, resets, ICMP
+/// errors, fragments and first packets that waited for a grant. Any non-const Translator method
+/// may call it. `packet` has complete checksums and is valid during the call only. A sink must
+/// not call back into the Translator.
+class TranslatorSink {
+ public:
+  virtual ~TranslatorSink() = default;
+  virtual void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) = 0;
+  virtual void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) = 0;
+  /// Called for gateways with `flow_log`.
+  virtual void record_flow_event(FlowEvent /*event*/, const FlowInfo& /*flow*/) {}
+};
+
+/// One IPv4 packet of a batch, with complete checksums and without segmentation offload. It is
+/// rewritten in place and never grows.
+struct Packet {
+  /// The translator of the packet's host. A batch may mix hosts.
+  Translator* translator = nullptr;
+  std::uint8_t* data = nullptr;
+  /// Input for an inbound packet, output for an outbound packet.
+  LeaseId lease_id;
+  /// Output for an inbound packet: VmConfig::port_handle of the receiver.
+  std::uint64_t port_handle = 0;
+  /// On output, link-layer padding is removed.
+  std::uint32_t length = 0;
+  /// Input for an outbound packet, output for an inbound packet.
+  VmIndex vm_index = 0;
+  /// Output: true if the caller must send the packet. Otherwise it was dropped and counted,
+  /// refused, buffered, or passed to the sink.
+  bool should_forward = false;
+};
+
+}  // namespace blocknat::nat

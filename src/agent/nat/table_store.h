@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "agent/flow/layout.h"
+#include "agent/nat/config.h"
+#include "base/result.h"
+
+namespace blocknat::nat {
+
+/// The memory of one host's flows, which outlives a Translator. Only wait_for_tables may block.
+class TableStore {
+ public:
+  virtual ~TableStore() = default;
+
+  /// Returns the VMs whose VmState has a `vm_id`.
+  virtual std::vector<VmIndex> list_vms() = 0;
+  /// Returns memory that was zeroed at first and stays valid, or null if `vm_index` exceeds the
+  /// store's capacity.
+  virtual flow::VmState* find_state(VmIndex vm_index) = 0;
+
+  /// Starts to create a zeroed table numbered `table` (0 or 1). Returns null until kernel programs
+  /// can reach it, so the caller repeats the call with the same arguments.
+  virtual Result<flow::Bucket*> create_table(VmIndex vm_index, std::uint32_t table,
+                                             std::uint32_t bucket_count) = 0;
+  /// Blocks until every create_table in progress can return its result.
+  virtual void wait_for_tables() {}
+  /// Returns a table that create_table has returned, possibly to an earlier process, or null.
+  virtual flow::Bucket* find_table(VmIndex vm_index, std::uint32_t table) = 0;
+  /// Frees the table if it exists, or cancels its creation. Its number may be reused at once.
+  virtual void destroy_table(VmIndex vm_index, std::uint32_t table) = 0;
+
+  /// Tells kernel programs in which VMs' tables to search for the lease's inbound packets. An empty
+  /// list forgets the lease. Only a block from release 0.1.0 has more than 8 owners.
+  virtual void set_lease_owners(LeaseId /*lease_id*/, std::span<const VmIndex> /*owners*/) {}
+  /// Forgets the leases of an earlier process that set_lease_owners has not named since.
+  virtual void finish_recovery() {}
+};
+
+}  // namespace blocknat::nat
