@@ -8,8 +8,8 @@
 namespace blocknat {
 namespace {
 
-constexpr std::array<std::string_view, 6> kRoleNames{"controller", "border",       "agent",
-                                                     "admin",      "orchestrator", "viewer"};
+constexpr auto kRoleNames = std::to_array<std::string_view>(
+    {"controller", "border", "agent", "admin", "orchestrator", "viewer", "hypervisor", "tenant"});
 
 }  // namespace
 

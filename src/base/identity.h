@@ -8,7 +8,7 @@
 
 namespace blocknat {
 
-enum class Role { Controller, Border, Agent, Admin, Orchestrator, Viewer };
+enum class Role { Controller, Border, Agent, Admin, Orchestrator, Viewer, Hypervisor, Tenant };
 
 constexpr bool is_daemon_role(Role role) {
   return role == Role::Controller || role == Role::Border || role == Role::Agent;
