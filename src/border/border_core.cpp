@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "state/features.h"
 #include "state/resources/underlay.h"
 
 namespace blocknat::border {
@@ -268,6 +269,7 @@ void BorderCore::publish_view(MonotonicTime current_time) {
 void BorderCore::send_report(MonotonicTime current_time) {
   const proto::Border* member = get_state().find_member_border(config_.name);
   proto::BorderReport report;
+  *report.mutable_node_version() = make_node_version();
   report.set_boot_id(config_.boot_id);
   report.set_report_sequence(++report_sequence_);
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());

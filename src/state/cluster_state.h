@@ -57,6 +57,7 @@ struct StateChanges {
   /// The declared borders or the membership changed.
   bool borders_changed = false;
   bool settings_changed = false;
+  bool features_changed = false;
 };
 
 /// The state that the log builds: declared resources, leases, incarnations and border membership.
@@ -93,6 +94,8 @@ class ClusterState {
     return inactive_addresses_;
   }
   const proto::Takeover& get_leader() const { return leader_; }
+  /// Returns a mask for has_feature in state/features.h.
+  std::uint64_t get_enabled_features() const { return leader_.enabled_features(); }
   const std::vector<proto::EpochFork>& get_epoch_forks() const { return epoch_forks_; }
   const std::optional<std::string>& get_history_loss() const { return history_loss_; }
   /// Returns the epoch of the last RevokeAll, or 0.
@@ -106,6 +109,7 @@ class ClusterState {
   };
 
   const EncodedResources& get_encoded_resources() const;
+  void apply_takeover(const proto::Takeover& takeover, StateChanges& changes);
   void apply_resource_changes(const proto::ResourceChangeSet& change_set, StateChanges& changes);
   void apply_deletion(const proto::ResourceReference& deletion, StateChanges& changes);
   Status apply_registration(const proto::Registration& registration, StateChanges& changes);

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "state/features.h"
+
 namespace blocknat {
 
 std::optional<HostViewChanges> HostView::apply_update(const proto::AgentUpdate& update) {
@@ -12,6 +14,7 @@ std::optional<HostViewChanges> HostView::apply_update(const proto::AgentUpdate& 
   revision_ = from_proto(update.revision());
   incarnation_ = update.incarnation();
   process_nonce_ = update.process_nonce();
+  enabled_features_ |= update.enabled_features();
   if (update.config_digest() != config_digest_) {
     config_digest_ = update.config_digest();
     config_ = update.config();
@@ -33,6 +36,9 @@ void HostView::fill_report(proto::AgentReport& report) const {
   *report.mutable_applied_revision() = to_proto(revision_);
   report.set_config_digest(config_digest_);
   report.set_lease_digest(lease_digest_);
+  proto::NodeVersion& version = *report.mutable_node_version() = make_node_version();
+  // This agent shares each block among its VMs.
+  version.set_features(version.features() & ~to_mask(Feature::VmLeases));
 }
 
 proto::AgentUpdate HostView::export_update() const {
@@ -40,6 +46,8 @@ proto::AgentUpdate HostView::export_update() const {
   *update.mutable_revision() = to_proto(revision_);
   update.set_incarnation(incarnation_);
   update.set_process_nonce(process_nonce_);
+  update.set_enabled_features(enabled_features_);
+  update.set_vm_leases_enabled(has_feature(enabled_features_, Feature::VmLeases));
   update.set_config_digest(config_digest_);
   *update.mutable_config() = config_;
   update.set_lease_digest(lease_digest_);

@@ -35,7 +35,7 @@ class HostView {
   /// is a delta from another state. The next report makes the controller send what is missing.
   std::optional<HostViewChanges> apply_update(const proto::AgentUpdate& update);
 
-  /// Sets `applied_revision` and the digests of `report`.
+  /// Sets `applied_revision`, `node_version` and the digests of `report`.
   void fill_report(proto::AgentReport& report) const;
 
   /// Returns a full update that reproduces this view, for a live handover.
@@ -44,6 +44,8 @@ class HostView {
   const Revision& get_revision() const { return revision_; }
   std::uint64_t get_incarnation() const { return incarnation_; }
   std::uint64_t get_process_nonce() const { return process_nonce_; }
+  /// Returns a mask for has_feature in state/features.h.
+  std::uint64_t get_enabled_features() const { return enabled_features_; }
   /// Has no `host` before the first update and while the host is not declared.
   const proto::HostConfig& get_config() const { return config_; }
   const std::map<LeaseId, proto::Lease>& get_leases() const { return leases_; }
@@ -57,6 +59,7 @@ class HostView {
   Revision revision_;
   std::uint64_t incarnation_ = 0;
   std::uint64_t process_nonce_ = 0;
+  std::uint64_t enabled_features_ = 0;
   std::uint64_t config_digest_ = 0;
   std::uint64_t lease_digest_ = kEmptyHostLeaseDigest;
   proto::HostConfig config_;

@@ -1,0 +1,47 @@
+#pragma once
+
+// Rules that an earlier release does not know. Each node reports the features that it supports. The
+// leader enables one in the log once every controller, and every other node that it concerns,
+// supports it. A new cluster starts with all of them. See docs/control-plane.md.
+
+#include <cstdint>
+#include <string_view>
+
+#include "protocol/control.pb.h"
+
+namespace blocknat {
+
+/// The value is the bit number in the log and on the wire.
+enum class Feature : std::uint8_t {
+  /// A lease names the VMs that own it.
+  VmLeases = 0,
+  /// A quarantine lasts only `reuse_delay`, and does not keep an address from changing gateways.
+  EarlyReclaim = 1,
+};
+
+struct FeatureDefinition {
+  Feature feature;
+  std::string_view name;
+  /// Every member border must support it.
+  bool concerns_borders = false;
+  /// The agent of every host that has leases must support it.
+  bool concerns_agents = false;
+};
+
+inline constexpr FeatureDefinition kFeatureDefinitions[] = {
+    {.feature = Feature::VmLeases, .name = "vm_leases"},
+    {.feature = Feature::EarlyReclaim, .name = "early_reclaim", .concerns_borders = true},
+};
+
+constexpr std::uint64_t to_mask(Feature feature) {
+  return std::uint64_t{1} << static_cast<unsigned>(feature);
+}
+
+constexpr bool has_feature(std::uint64_t feature_mask, Feature feature) {
+  return (feature_mask & to_mask(feature)) != 0;
+}
+
+/// Returns the release and the features of this program.
+proto::NodeVersion make_node_version();
+
+}  // namespace blocknat
