@@ -7,6 +7,7 @@ namespace blocknat::controller {
 namespace {
 
 constexpr std::size_t kMaxStatisticsBytes = std::size_t{16} << 10;
+constexpr std::size_t kMaxReleaseLength = 64;
 
 }  // namespace
 
@@ -48,6 +49,9 @@ void ControllerCore::record_heartbeat(HostId host_id, const proto::AgentReport& 
   *heartbeat.mutable_applied_revision() = report.applied_revision();
   heartbeat.set_config_digest(report.config_digest());
   heartbeat.set_lease_digest(report.lease_digest());
+  if (report.node_version().release().size() <= kMaxReleaseLength) {
+    *heartbeat.mutable_node_version() = report.node_version();
+  }
   if (report.statistics().size() <= kMaxStatisticsBytes) {
     heartbeat.set_statistics(report.statistics());
   }

@@ -1,6 +1,9 @@
 // The methods of ControllerCore that describe the cluster to peers, the API and metrics.
 
+#include "base/version.h"
 #include "controller/controller_core.h"
+#include "controller/leader/feature_rollout.h"
+#include "state/features.h"
 
 namespace blocknat::controller {
 namespace {
@@ -28,20 +31,23 @@ ClusterStatus ControllerCore::get_cluster_status() const {
                        .is_ready = is_ready_,
                        .committed_revision = log_.get_committed_revision(),
                        .revealed_revision = log_.get_revealed_revision(),
-                       .alerts = get_alerts()};
+                       .alerts = get_alerts(),
+                       .pending_features = list_pending_features({log_, peers_, borders_, hosts_})};
   if (get_leader_term() != 0) {
     status.leader = log_.get_head_state().get_leader().controller();
   }
   status.controllers.push_back({.name = options_.name,
                                 .is_reachable = true,
                                 .committed_revision = log_.get_committed_revision(),
-                                .durable_revision = to_revision(store_status_.local_head)});
+                                .durable_revision = to_revision(store_status_.local_head),
+                                .release = get_version()});
   for (const Peer& peer : peers_.get_peers()) {
     status.controllers.push_back(
         {.name = peer.name,
          .is_reachable = peer.is_reachable(current_time_),
          .committed_revision = from_proto(peer.status.committed_revision()),
-         .durable_revision = from_proto(peer.status.durable_revision())});
+         .durable_revision = from_proto(peer.status.durable_revision()),
+         .release = peer.status.boot_id() != 0 ? get_release(peer.status.node_version()) : ""});
   }
   std::ranges::sort(status.controllers, {}, &ControllerStatus::name);
   return status;
@@ -52,7 +58,8 @@ HostStatus ControllerCore::get_host_status(HostId host_id) {
   HostStatus status{.report_age = get_age(record.report_time, current_time_),
                     .border_report_age = get_age(record.border_report_time, current_time_),
                     .applied_revision = record.applied_revision,
-                    .statistics = record.statistics};
+                    .statistics = record.statistics,
+                    .release = record.config_digest != 0 ? get_release(record.node_version) : ""};
   status.is_connected = status.report_age && *status.report_age < kHostConnectionTimeout;
   if (const auto* host = get_state().get_resources().get_hosts().find_by_uid(host_id.get_value())) {
     HostViewBuilder& views = agent_publisher_.get_views();
@@ -67,6 +74,7 @@ std::vector<BorderStatus> ControllerCore::get_border_statuses() const {
   std::vector<BorderStatus> statuses;
   for (const auto& [name, border] : borders_.get_records()) {
     statuses.push_back({.name = name,
+                        .release = get_release(border.report.node_version()),
                         .report_age = current_time_ - border.report_time,
                         .is_connected = border.session_id != 0 && border.is_heard(current_time_),
                         .is_member = get_state().find_member_border(name) != nullptr,
@@ -105,6 +113,7 @@ PoolStatus ControllerCore::get_pool_status(GatewayId gateway_id) {
 proto::PeerStatus ControllerCore::make_peer_status() const {
   proto::PeerStatus status;
   status.set_boot_id(boot_id_);
+  *status.mutable_node_version() = make_node_version();
   *status.mutable_committed_revision() = to_proto(log_.get_committed_revision());
   *status.mutable_durable_revision() = to_proto(to_revision(store_status_.local_head));
   *status.mutable_revealed_revision() = to_proto(log_.get_revealed_revision());

@@ -67,7 +67,8 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
   StateChanges& output = changes != nullptr ? *changes : discarded_changes;
   switch (record.record_case()) {
     case proto::LogRecord::kTakeover:
-      apply_takeover(record.takeover(), output);
+      output.features_changed |= record.takeover().enabled_features() != get_enabled_features();
+      leader_ = record.takeover();
       return {};
     case proto::LogRecord::kResourceChanges:
       apply_resource_changes(record.resource_changes(), output);
@@ -117,13 +118,6 @@ Incarnation ClusterState::get_incarnation(HostId host_id) const {
 AddressUse ClusterState::get_address_use(Ipv4Address address) const {
   const auto iterator = inactive_addresses_.find(address);
   return iterator == inactive_addresses_.end() ? AddressUse::Active : iterator->second;
-}
-
-void ClusterState::apply_takeover(const proto::Takeover& takeover, StateChanges& changes) {
-  const std::uint64_t features = get_enabled_features() | takeover.enabled_features();
-  changes.features_changed |= features != get_enabled_features();
-  leader_ = takeover;
-  leader_.set_enabled_features(features);
 }
 
 void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change_set,

@@ -109,7 +109,6 @@ class ClusterState {
   };
 
   const EncodedResources& get_encoded_resources() const;
-  void apply_takeover(const proto::Takeover& takeover, StateChanges& changes);
   void apply_resource_changes(const proto::ResourceChangeSet& change_set, StateChanges& changes);
   void apply_deletion(const proto::ResourceReference& deletion, StateChanges& changes);
   Status apply_registration(const proto::Registration& registration, StateChanges& changes);

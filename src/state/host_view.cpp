@@ -14,7 +14,7 @@ std::optional<HostViewChanges> HostView::apply_update(const proto::AgentUpdate& 
   revision_ = from_proto(update.revision());
   incarnation_ = update.incarnation();
   process_nonce_ = update.process_nonce();
-  enabled_features_ |= update.enabled_features();
+  enabled_features_ = update.enabled_features();
   if (update.config_digest() != config_digest_) {
     config_digest_ = update.config_digest();
     config_ = update.config();

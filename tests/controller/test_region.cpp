@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/default_ports.h"
+#include "state/features.h"
 #include "state/resources/defaults.h"
 #include "state/resources/underlay.h"
 
@@ -44,6 +45,21 @@ proto::ApplyRequest make_manifest() {
     vm.set_interface("vnet0");
   }
   return manifest;
+}
+
+store::AppendRequest make_old_takeover_entry() {
+  proto::LogEntry entry;
+  entry.set_format_version(kLogFormatVersion);
+  entry.set_epoch(1);
+  entry.set_sequence(1);
+  entry.add_records()->mutable_takeover()->set_term(1);
+  store::AppendRequest request{.entry = entry.SerializeAsString()};
+  request.new_head = to_log_head(decode_entry(request.entry)->revision);
+  return request;
+}
+
+proto::NodeVersion make_version(const TestRegion& region, const std::string& name) {
+  return region.old_nodes.contains(name) ? proto::NodeVersion() : make_node_version();
 }
 
 }  // namespace
@@ -92,7 +108,10 @@ class TestRegion::Node : public ControllerOutput, public store::LogStore {
   void send_border_update(SessionId session_id, const proto::BorderUpdate& update) override {
     region_.deliver_border_update(region_.borders.at(session_id - 1), update);
   }
-  void send_peer_message(const std::string& peer, const proto::PeerMessage& message) override {
+  void send_peer_message(const std::string& peer,
+                         const proto::PeerMessage& original_message) override {
+    proto::PeerMessage message = original_message;
+    *message.mutable_status()->mutable_node_version() = make_version(region_, name_);
     for (const auto& node : region_.nodes_) {
       if (node && node->name_ == peer) {
         node->inputs_.emplace_back([target = node.get(), name = name_, message] {
@@ -155,11 +174,18 @@ class TestRegion::Node : public ControllerOutput, public store::LogStore {
   std::vector<std::function<void()>> inputs_;
 };
 
-TestRegion::TestRegion()
+TestRegion::TestRegion(bool is_old_release)
     : manifest(make_manifest()),
       agents(kHostCount),
       borders(kBorderCount),
       nodes_(kControllerCount) {
+  if (is_old_release) {
+    log.entries.push_back(make_old_takeover_entry());
+    for (std::size_t index = 0; index < kHostCount; ++index) {
+      old_nodes.insert(
+          {make_name("controller", index), make_name("border", index), make_name("host", index)});
+    }
+  }
   for (std::size_t index = 0; index < kControllerCount; ++index) {
     start_controller(index);
   }
@@ -288,6 +314,7 @@ void TestRegion::send_agent_report(TestAgent& agent) {
   if (agent.is_connected && node && !node->is_paused) {
     agent.report.set_report_sequence(agent.report.report_sequence() + 1);
     agent.view.fill_report(agent.report);
+    *agent.report.mutable_node_version() = make_version(*this, agent.name);
     node->core.handle_agent_report(agent.session_id, agent.name, agent.report, current_time_);
   }
 }
@@ -296,6 +323,7 @@ void TestRegion::send_border_report(std::size_t index) {
   TestBorder& border = borders[index];
   proto::BorderReport& report = border.report;
   report.set_report_sequence(report.report_sequence() + 1);
+  *report.mutable_node_version() = make_version(*this, border.name);
   *report.mutable_applied_revision() = to_proto(border.follower.get_revision());
   if (border.syncs_disk) {
     *report.mutable_durable_revision() = report.applied_revision();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "controller/controller_core.h"
 #include "state/host_view.h"
@@ -69,7 +70,9 @@ class TestRegion {
  public:
   class Node;
 
-  TestRegion();
+  /// With `is_old_release`, the log starts without features, and every node reports none until
+  /// its name is removed from `old_nodes`.
+  explicit TestRegion(bool is_old_release = false);
   ~TestRegion();
 
   void run_for(Duration duration);
@@ -96,6 +99,7 @@ class TestRegion {
 
   proto::ApplyRequest manifest;
   TestLog log;
+  std::set<std::string> old_nodes;
   std::vector<TestAgent> agents;
   std::vector<TestBorder> borders;
   /// The hosts that every border reports as heard.

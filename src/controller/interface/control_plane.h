@@ -23,6 +23,8 @@ struct HostStatus {
   Revision applied_revision;
   /// The last AgentReport.statistics.
   std::string statistics;
+  /// Empty if the agent has not been heard.
+  std::string release;
 
   bool is_in_sync() const { return is_connected && has_current_state; }
 };
@@ -30,6 +32,7 @@ struct HostStatus {
 /// The last report of one border.
 struct BorderStatus {
   std::string name;
+  std::string release;
   Duration report_age{};
   bool is_connected = false;
   bool is_member = false;
@@ -76,6 +79,15 @@ struct ControllerStatus {
   bool is_reachable = false;
   Revision committed_revision;
   Revision durable_revision;
+  /// Empty if the controller has not been heard.
+  std::string release;
+};
+
+/// A feature that the log has not enabled: see state/features.h.
+struct PendingFeature {
+  std::string name;
+  /// The role and name of a node that has not reported support for it.
+  std::optional<std::string> unsupporting_node;
 };
 
 struct ClusterStatus {
@@ -88,6 +100,7 @@ struct ClusterStatus {
   Revision revealed_revision;
   std::vector<ControllerStatus> controllers;
   std::vector<Alert> alerts;
+  std::vector<PendingFeature> pending_features;
 };
 
 struct CommandSuccess {

@@ -1,5 +1,6 @@
 #include "controller/leader/leader.h"
 
+#include "controller/leader/feature_rollout.h"
 #include "controller/leader/host_requests.h"
 
 namespace blocknat::controller {
@@ -64,11 +65,25 @@ MonotonicTime Leader::get_next_deadline() const {
              : pacer_.get_next_entry_time(has_urgent_request_);
 }
 
+void Leader::stage_takeover(std::uint64_t enabled_features) {
+  proto::LogRecord record;
+  proto::Takeover& takeover = *record.mutable_takeover();
+  takeover.set_controller(dependencies_.options.name);
+  takeover.set_term(term_);
+  takeover.set_enabled_features(enabled_features);
+  builder_.stage_record(std::move(record));
+}
+
+void Leader::plan_features() {
+  const std::uint64_t features = compute_available_features(dependencies_.view);
+  if (features != builder_.get_state().get_enabled_features()) {
+    dependencies_.output.log_event(fmt::format("enabling features {:#x}", features));
+    stage_takeover(features);
+  }
+}
+
 void Leader::plan_takeover() {
-  proto::LogRecord takeover;
-  takeover.mutable_takeover()->set_controller(dependencies_.options.name);
-  takeover.mutable_takeover()->set_term(term_);
-  builder_.stage_record(std::move(takeover));
+  stage_takeover(compute_available_features(dependencies_.view));
   if (builder_.get_state().get_revoke_all_epoch() < dependencies_.loader.get_forced_epoch()) {
     proto::LogRecord record;
     record.mutable_revoke_all()->set_epoch(epoch_);
@@ -81,6 +96,7 @@ void Leader::plan_takeover() {
 bool Leader::plan_entry(std::int64_t time_unix_ms, MonotonicTime current_time) {
   if (current_time >= maintenance_time_) {
     maintenance_time_ = current_time + kTickInterval / 2;
+    plan_features();
     revoker_->plan_revocations(current_time);
     builder_.stage_records(addresses_.plan_inactive_addresses(time_unix_ms, current_time));
   }

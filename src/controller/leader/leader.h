@@ -50,7 +50,9 @@ class Leader {
   MonotonicTime get_next_deadline() const;
 
  private:
+  void stage_takeover(std::uint64_t enabled_features);
   void plan_takeover();
+  void plan_features();
   /// Returns whether an entry must be appended.
   bool plan_entry(std::int64_t time_unix_ms, MonotonicTime current_time);
   void plan_history_loss();

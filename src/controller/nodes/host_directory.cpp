@@ -25,6 +25,7 @@ void HostDirectory::record_heartbeat(const proto::HostHeartbeat& heartbeat,
   record.applied_revision = from_proto(heartbeat.applied_revision());
   record.config_digest = heartbeat.config_digest();
   record.lease_digest = heartbeat.lease_digest();
+  record.node_version = heartbeat.node_version();
   if (!heartbeat.statistics().empty()) {
     record.statistics = heartbeat.statistics();
   }

@@ -21,6 +21,7 @@ struct HostRecord {
   std::uint64_t config_digest = 0;
   std::uint64_t lease_digest = 0;
   std::string statistics;
+  proto::NodeVersion node_version;
 };
 
 /// What the controllers and borders have heard from each host. None of it is in the log.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/allocation/block_allocator.h"
+#include "state/features.h"
 #include "state/host_view.h"
 
 namespace blocknat::controller {
@@ -45,7 +46,8 @@ bool HostViewBuilder::apply_changes(const StateChanges& changes,
   if (changes.reloaded) {
     published_pools_.clear();
   }
-  if (changes.reloaded || changes.borders_changed || changes.settings_changed) {
+  if (changes.reloaded || changes.borders_changed || changes.settings_changed ||
+      changes.features_changed) {
     summaries_.clear();
     return true;
   }
@@ -107,6 +109,8 @@ bool HostViewBuilder::build_update(const proto::Host& host, AgentBaseline& basel
   const Incarnation incarnation = state_.get_incarnation(host_id);
   update.set_incarnation(incarnation.number);
   update.set_process_nonce(incarnation.process_nonce);
+  update.set_enabled_features(state_.get_enabled_features());
+  update.set_vm_leases_enabled(has_feature(state_.get_enabled_features(), Feature::VmLeases));
   update.set_config_digest(get_config_digest(host));
   if (std::exchange(baseline.config_digest, update.config_digest()) != update.config_digest()) {
     build_config(host, *update.mutable_config());
