@@ -170,7 +170,8 @@ void collect_failure_metrics(const AgentCore& core, MetricsWriter& metrics) {
 }
 
 void collect_fast_path_metrics(const fastpath::AgentFastPath* fast_path, MetricsWriter& metrics) {
-  fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics);
+  fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics,
+                          fast_path != nullptr ? fast_path->get_failure_count() : 0);
   if (fast_path != nullptr) {
     metrics.add_gauge("blocknat_fast_path_flows", "Flows that the kernel forwards.",
                       fast_path->get_flows().get_flow_count());

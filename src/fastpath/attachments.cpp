@@ -1,13 +1,12 @@
 #include "fastpath/attachments.h"
 
-#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include <sstream>
 
-#include "fastpath/routes.h"
 #include "io/clock.h"
 #include "io/device/netlink.h"
 #include "io/file.h"
@@ -16,13 +15,7 @@ namespace blocknat::fastpath {
 namespace {
 
 /// Lets a program that replaces a qdisc in two steps finish first.
-constexpr Duration kRestoreDelay = 500ms;
-
-bool has_tcx() {
-  std::uint32_t program_count = 0;
-  return bpf_prog_query(kLoopbackIndex, static_cast<bpf_attach_type>(Hook::Ingress), 0, nullptr,
-                        nullptr, &program_count) == 0;
-}
+constexpr Duration kRepairDelay = 500ms;
 
 /// A time namespace shifts the daemon's CLOCK_MONOTONIC, but not the programs'.
 bool has_monotonic_offset() {
@@ -55,21 +48,19 @@ Attachments::~Attachments() {
 }
 
 void Attachments::attach_program(int program_descriptor, unsigned interface_index, Hook hook,
-                                 const std::function<void()>& on_attached) {
+                                 const std::function<void()>& on_attached, Position position) {
   loop_.post([=, this] {
-    const auto [entry, is_new] = links_.try_emplace(interface_index);
-    if (!is_new) {
+    Request& request = requests_[interface_index];
+    if (request.link && request.target.hook != hook) {
+      std::exchange(request.link, nullptr)->detach();
+    }
+    if (request.link && request.program_descriptor == program_descriptor && !on_attached) {
       return;
     }
-    Result<Link> link = create_link(program_descriptor, interface_index, hook);
-    if (!link) {
-      spdlog::warn("cannot attach the fast path: {}", link.error().message);
-      return;
-    }
-    entry->second = std::move(*link);
-    if (on_attached) {
-      on_attached();
-    }
+    request.program_descriptor = program_descriptor;
+    request.target = {interface_index, hook, position};
+    request.on_attached = on_attached;
+    apply_request(request);
   });
 }
 
@@ -79,52 +70,87 @@ void Attachments::detach_program(unsigned interface_index,
     if (on_detaching) {
       on_detaching();
     }
-    links_.erase(interface_index);
+    if (const auto entry = requests_.extract(interface_index)) {
+      failure_count_ -= entry.mapped().has_failed ? 1 : 0;
+      if (entry.mapped().link) {
+        entry.mapped().link->detach();
+      }
+    }
   });
 }
 
 void Attachments::replace_programs(const std::map<int, int>& replacements,
                                    const std::function<void()>& on_replaced) {
   loop_.post([=, this] {
-    for (auto& [interface_index, link] : links_) {
-      const auto replacement = replacements.find(link.program_descriptor);
-      if (replacement == replacements.end()) {
-        continue;
-      }
-      if (const Status status = link.set_program(replacement->second); !status) {
-        spdlog::warn("cannot replace the fast path on interface_index={}: {}", interface_index,
-                     status.error().message);
+    for (auto& [interface_index, request] : requests_) {
+      if (replacements.contains(request.program_descriptor)) {
+        request.program_descriptor = replacements.at(request.program_descriptor);
+        apply_request(request);
       }
     }
     on_replaced();
   });
 }
 
-Status Attachments::Link::set_program(int descriptor) {
-  program_descriptor = descriptor;
-  if (filter) {
-    return filter->set_program(descriptor);
+void Attachments::detach_inherited_programs(const std::function<void()>& on_detached) {
+  loop_.post([=, this] {
+    if (pins_) {
+      detach_pinned_programs(*pins_, [this](const LinkTarget& target) {
+        const auto entry = requests_.find(target.interface_index);
+        return entry == requests_.end() || entry->second.target.hook != target.hook;
+      });
+    }
+    if (on_detached) {
+      on_detached();
+    }
+  });
+}
+
+Status Attachments::update_link(Request& request) {
+  if (request.link && request.link->set_program(request.program_descriptor)) {
+    return {};
   }
-  if (bpf_link_update(tcx_link.get(), descriptor, nullptr) != 0) {
-    return make_system_error("cannot update the tcx link");
+  if (!has_tcx()) {
+    BLOCKNAT_RETURN_IF_ERROR(watch_filters());
   }
+  BLOCKNAT_ASSIGN_OR_RETURN(link, create_link(request.program_descriptor, request.target, pins_));
+  request.link = std::move(link);
   return {};
 }
 
-Result<Attachments::Link> Attachments::create_link(int program_descriptor, unsigned interface_index,
-                                                   Hook hook) {
-  if (!has_tcx()) {
-    BLOCKNAT_RETURN_IF_ERROR(watch_filters());
-    BLOCKNAT_ASSIGN_OR_RETURN(filter,
-                              ClsactFilter::attach(program_descriptor, interface_index, hook));
-    return Link{.program_descriptor = program_descriptor, .filter = std::move(filter)};
+void Attachments::apply_request(Request& request) {
+  const Status status = update_link(request);
+  std::array<char, IF_NAMESIZE> name{};
+  // The kernel does not soon reuse the index of a deleted interface.
+  const bool has_failed =
+      !status && if_indextoname(request.target.interface_index, name.data()) != nullptr;
+  if (std::exchange(request.has_failed, has_failed) != has_failed) {
+    if (has_failed) {
+      ++failure_count_;
+      spdlog::warn("cannot attach the fast path, retrying: {}", status.error().message);
+    } else {
+      --failure_count_;
+    }
   }
-  FileDescriptor link(bpf_link_create(program_descriptor, static_cast<int>(interface_index),
-                                      static_cast<bpf_attach_type>(hook), nullptr));
-  if (!link.is_valid()) {
-    return make_system_error("cannot create a tcx link on interface_index={}", interface_index);
+  if (has_failed) {
+    schedule_repair();
+  } else if (status && request.on_attached) {
+    std::exchange(request.on_attached, nullptr)();
   }
-  return Link{.program_descriptor = program_descriptor, .tcx_link = std::move(link)};
+}
+
+void Attachments::repair_links() {
+  repair_time_ = kNoDeadline;
+  for (auto& [interface_index, request] : requests_) {
+    if (request.has_failed || !has_tcx()) {
+      apply_request(request);
+    }
+  }
+}
+
+void Attachments::schedule_repair() {
+  repair_time_ = std::min(repair_time_, get_monotonic_time() + kRepairDelay);
+  repair_timer_.set_deadline(repair_time_);
 }
 
 Status Attachments::watch_filters() {
@@ -135,19 +161,9 @@ Status Attachments::watch_filters() {
   tc_notifications_ = std::move(descriptor);
   tc_watcher_.emplace(loop_, tc_notifications_.get(), [this] {
     discard_routing_notifications(tc_notifications_.get());
-    restore_time_ = std::min(restore_time_, get_monotonic_time() + kRestoreDelay);
-    restore_timer_.set_deadline(restore_time_);
+    schedule_repair();
   });
   return {};
-}
-
-void Attachments::restore_filters() {
-  restore_time_ = kNoDeadline;
-  for (const auto& [interface_index, link] : links_) {
-    if (const Status status = link.filter ? link.filter->ensure_attached() : Status(); !status) {
-      spdlog::warn("cannot restore the fast path: {}", status.error().message);
-    }
-  }
 }
 
 }  // namespace blocknat::fastpath

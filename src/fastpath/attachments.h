@@ -1,65 +1,73 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 #include <thread>
 
 #include "base/result.h"
-#include "fastpath/clsact_filter.h"
+#include "fastpath/program_link.h"
 #include "io/event_loop.h"
-#include "io/file_descriptor.h"
 
 namespace blocknat::fastpath {
 
-/// Attaches tc programs to interfaces, at most one to each.
+/// Keeps tc programs attached to interfaces, at most one to each, and retries what fails.
 ///
-/// Each attachment is a tcx link, which the kernel removes when its descriptor closes, or before
-/// Linux 6.6 a ClsactFilter. The programs of a dead daemon therefore never forward (S7, S8, S9).
+/// Without a PinDirectory, the programs stop with this object or its process. With one, they run
+/// until they are detached, and a successor's attach_program replaces them atomically.
 ///
 /// A change waits for an RCU grace period, so changes are applied in order on another thread.
-/// Packets take the user-space path until a program is attached, or if attaching fails.
 class Attachments {
  public:
   /// Fails if this process cannot load tc programs, or does not share their clock.
   static Status check_kernel_support();
 
-  Attachments() = default;
+  explicit Attachments(std::optional<PinDirectory> pins = std::nullopt) : pins_(std::move(pins)) {}
   Attachments(const Attachments&) = delete;
   Attachments& operator=(const Attachments&) = delete;
-  /// Returns after every program is detached.
+  /// Returns after every requested change is applied, and every unpinned program is detached.
   ~Attachments();
 
-  /// `program_descriptor` must outlive this object or its replacement. The callbacks run on the
-  /// other thread.
+  /// Replaces an earlier request for the interface. `program_descriptor` must outlive this object
+  /// or its replacement. The callbacks run on the other thread.
   void attach_program(int program_descriptor, unsigned interface_index, Hook hook,
-                      const std::function<void()>& on_attached = {});
+                      const std::function<void()>& on_attached = {},
+                      Position position = Position::Last);
   void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {});
   /// Atomically replaces each attached program whose descriptor is a key of `replacements`.
   void replace_programs(const std::map<int, int>& replacements,
                         const std::function<void()>& on_replaced);
+  /// Detaches a predecessor's programs from the interfaces and hooks that have no request.
+  void detach_inherited_programs(const std::function<void()>& on_detached = {});
+
+  /// Returns the number of existing interfaces on which the last attempt to attach has failed.
+  std::size_t get_failure_count() const { return failure_count_; }
 
  private:
-  struct Link {
-    Status set_program(int descriptor);
-
+  struct Request {
     int program_descriptor = -1;
-    /// At most one of these two is set.
-    FileDescriptor tcx_link;
-    std::unique_ptr<ClsactFilter> filter;
+    LinkTarget target;
+    std::function<void()> on_attached;
+    std::unique_ptr<ProgramLink> link;
+    bool has_failed = false;
   };
 
-  Result<Link> create_link(int program_descriptor, unsigned interface_index, Hook hook);
-  /// Restores the filters that another program deletes.
+  Status update_link(Request& request);
+  void apply_request(Request& request);
+  /// Retries the failed requests, and restores the filters that another program has deleted.
+  void repair_links();
+  void schedule_repair();
   Status watch_filters();
-  void restore_filters();
 
+  std::optional<PinDirectory> pins_;
   /// Keyed by interface index. Only `thread_` uses it.
-  std::map<unsigned, Link> links_;
+  std::map<unsigned, Request> requests_;
+  std::atomic<std::size_t> failure_count_ = 0;
   EventLoop loop_;
   FileDescriptor tc_notifications_;
   std::optional<ReadWatcher> tc_watcher_;
-  MonotonicTime restore_time_ = kNoDeadline;
-  Timer restore_timer_{loop_, [this] { restore_filters(); }};
+  MonotonicTime repair_time_ = kNoDeadline;
+  Timer repair_timer_{loop_, [this] { repair_links(); }};
   std::thread thread_{[this] { loop_.run(); }};
 };
 

@@ -32,7 +32,8 @@ void HashMap::erase_key(std::uint32_t key) const {
 
 Result<BpfObject> BpfObject::load(std::span<const std::uint8_t> file,
                                   const std::map<std::string, std::uint32_t>& capacities,
-                                  const std::map<std::string, int>& shared_descriptors) {
+                                  const std::map<std::string, int>& shared_descriptors,
+                                  const std::map<std::string, std::string>& pin_paths) {
   libbpf_set_print(print_library_message);
   BpfObject loaded;
   loaded.object_ = {bpf_object__open_mem(file.data(), file.size(), nullptr), bpf_object__close};
@@ -48,6 +49,10 @@ Result<BpfObject> BpfObject::load(std::span<const std::uint8_t> file,
                           descriptor) != 0) {
       return make_system_error("cannot share the BPF map {}", name);
     }
+  }
+  for (const auto& [name, path] : pin_paths) {
+    bpf_map__set_pin_path(bpf_object__find_map_by_name(loaded.object_.get(), name.c_str()),
+                          path.c_str());
   }
   if (bpf_object__load(loaded.object_.get()) != 0) {
     return make_system_error(

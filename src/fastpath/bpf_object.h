@@ -31,10 +31,13 @@ class HashMap {
 class BpfObject {
  public:
   /// `capacities` overrides the number of elements of the named maps. The maps named in
-  /// `shared_descriptors` are not created: they are the existing maps with those descriptors.
+  /// `shared_descriptors` are not created: they are the existing maps with those descriptors. A map
+  /// named in `pin_paths` is the one pinned there, or is created and pinned; the load fails if the
+  /// pinned map has another type or size.
   static Result<BpfObject> load(std::span<const std::uint8_t> file,
                                 const std::map<std::string, std::uint32_t>& capacities,
-                                const std::map<std::string, int>& shared_descriptors = {});
+                                const std::map<std::string, int>& shared_descriptors = {},
+                                const std::map<std::string, std::string>& pin_paths = {});
 
   int get_program_descriptor(const char* name) const;
   int get_map_descriptor(const char* name) const;

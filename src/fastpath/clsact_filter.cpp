@@ -53,17 +53,17 @@ std::uint32_t compute_handle(int program_descriptor) {
 
 }  // namespace
 
-Result<std::unique_ptr<ClsactFilter>> ClsactFilter::attach(int program_descriptor,
-                                                           unsigned interface_index, Hook hook) {
-  BLOCKNAT_ASSIGN_OR_RETURN(dispatcher, BpfObject::load(kObjectFile, {}));
-  std::unique_ptr<ClsactFilter> filter(new ClsactFilter(std::move(dispatcher), interface_index,
-                                                        hook, compute_handle(program_descriptor)));
-  BLOCKNAT_RETURN_IF_ERROR(filter->set_program(program_descriptor));
-  BLOCKNAT_RETURN_IF_ERROR(filter->replace_filter());
-  return filter;
+Result<ClsactFilter> ClsactFilter::load(int program_descriptor, const LinkTarget& target,
+                                        int array_descriptor) {
+  std::map<std::string, int> shared_descriptors;
+  if (array_descriptor >= 0) {
+    shared_descriptors["target_program"] = array_descriptor;
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(dispatcher, BpfObject::load(kObjectFile, {}, shared_descriptors));
+  return ClsactFilter(std::move(dispatcher), target, compute_handle(program_descriptor));
 }
 
-ClsactFilter::~ClsactFilter() {
+void ClsactFilter::remove_filter() const {
   // A successor may have replaced the filter.
   FilterRequest query(interface_index_, hook_, handle_);
   if (bpf_tc_query(&query.hook, &query.options) == 0 &&

@@ -14,4 +14,12 @@ void add_mode_option(CLI::App& app, Mode& mode) {
       ->default_str("auto");
 }
 
+void add_pin_option(CLI::App& app, std::filesystem::path& pin_directory, std::string_view role) {
+  pin_directory = std::filesystem::path("/sys/fs/bpf/blocknat") / role;
+  app.add_option("--pin-directory", pin_directory,
+                 "Directory of a BPF file system that keeps the fast path across restarts")
+      ->envname("BLOCKNAT_PIN_DIRECTORY")
+      ->capture_default_str();
+}
+
 }  // namespace blocknat::fastpath

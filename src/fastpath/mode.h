@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <filesystem>
 #include <memory>
 
 #include "base/result.h"
@@ -16,6 +17,9 @@ enum class Mode { Auto, On, Off };
 
 /// Adds --fast-path auto|on|off.
 void add_mode_option(CLI::App& app, Mode& mode);
+
+/// Adds --pin-directory, which defaults to /sys/fs/bpf/blocknat/`role`.
+void add_pin_option(CLI::App& app, std::filesystem::path& pin_directory, std::string_view role);
 
 /// Returns null if `mode` is Off, or if it is Auto and the machine does not permit a fast path.
 template <typename FastPath, typename Options>

@@ -2,9 +2,10 @@
 
 namespace blocknat::fastpath {
 
-void write_metrics(const BpfObject* object, MetricsWriter& writer) {
-  writer.add_gauge("blocknat_fast_path_enabled", "1 if the kernel fast path is loaded.",
-                   object != nullptr ? 1 : 0);
+void write_metrics(const BpfObject* object, MetricsWriter& writer, std::size_t failure_count) {
+  writer.add_gauge("blocknat_fast_path_enabled",
+                   "1 if the kernel fast path is loaded, and no attachment or update has failed.",
+                   object != nullptr && failure_count == 0 ? 1 : 0);
   if (object == nullptr) {
     return;
   }

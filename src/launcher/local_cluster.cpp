@@ -46,11 +46,9 @@ Status check_readiness(const NodeSpec& node) {
 
 Status execute_node_command(NodeProcess& node, const Command& command) {
   static const std::map<std::string, Status (NodeProcess::*)()> kOperations{
-      {"kill", &NodeProcess::kill},
-      {"fence", &NodeProcess::fence},
-      {"pause", &NodeProcess::pause},
-      {"resume", &NodeProcess::resume},
-      {"save-disk", &NodeProcess::save_disk}};
+      {"kill", &NodeProcess::kill},     {"power-off", &NodeProcess::power_off},
+      {"fence", &NodeProcess::fence},   {"pause", &NodeProcess::pause},
+      {"resume", &NodeProcess::resume}, {"save-disk", &NodeProcess::save_disk}};
   static const std::map<std::string, DiskState> kStartVerbs{{"start-keep", DiskState::Keep},
                                                             {"start-empty", DiskState::Empty},
                                                             {"start-old", DiskState::Old}};

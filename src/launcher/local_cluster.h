@@ -18,7 +18,8 @@
 namespace blocknat::launcher {
 
 /// Returns the socket on which the LocalCluster of `cluster_directory` executes "VERB NODE...".
-/// The verbs are kill, fence, pause, resume, save-disk, start-keep, start-empty and start-old.
+/// The verbs are kill, power-off, fence, pause, resume, save-disk, start-keep, start-empty and
+/// start-old.
 std::filesystem::path get_node_socket_path(const std::filesystem::path& cluster_directory);
 
 /// Runs this machine's daemons of one cluster as child processes. Nodes are addressed by

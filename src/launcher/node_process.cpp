@@ -1,11 +1,13 @@
 #include "launcher/node_process.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
 
+#include "io/detached_mount.h"
 #include "launcher/node_arguments.h"
 
 namespace blocknat::launcher {
@@ -55,6 +57,7 @@ Status NodeProcess::start(DiskState disk) {
   BLOCKNAT_ASSIGN_OR_RETURN(
       process,
       ChildProcess::start({.arguments = make_node_arguments(options_, spec_, is_first_start_),
+                           .environment = prepare_memory(),
                            .log_path = options_.get_log_path(spec_.name),
                            .network_namespace = spec_.network_namespace,
                            .new_process_group = true}));
@@ -77,11 +80,17 @@ Status NodeProcess::kill() {
   return {};
 }
 
+Status NodeProcess::power_off() {
+  const Status status = kill();
+  pin_mount_.reset();
+  memory_file_.reset();
+  return status;
+}
+
 Status NodeProcess::fence() {
-  if (get_state() != NodeState::Stopped) {
-    BLOCKNAT_RETURN_IF_ERROR(kill());
-    is_fenced_ = true;
-  }
+  const bool was_started = is_fenced_ || get_state() != NodeState::Stopped;
+  BLOCKNAT_RETURN_IF_ERROR(power_off());
+  is_fenced_ = was_started;
   return {};
 }
 
@@ -170,7 +179,23 @@ Status NodeProcess::prepare_disk(DiskState disk) {
   if (disk == DiskState::Old && !fs::exists(source)) {
     return make_error("{} has no saved disk", spec_.name);
   }
+  BLOCKNAT_RETURN_IF_ERROR(power_off());
   return replace_directory(options_.get_disk_directory(spec_.name), source);
+}
+
+std::vector<std::string> NodeProcess::prepare_memory() {
+  if (spec_.kind == NodeKind::Controller) {
+    return {};
+  }
+  if (!memory_file_.is_valid()) {
+    memory_file_.reset(memfd_create("blocknat-node-memory", MFD_CLOEXEC));
+    // Without the privileges for this, the daemon cannot load programs either.
+    if (auto mount = create_detached_mount("bpf")) {
+      pin_mount_ = std::move(*mount);
+    }
+  }
+  return {"BLOCKNAT_MEMORY_FILE=" + get_descriptor_path(memory_file_.get()).string(),
+          "BLOCKNAT_PIN_DIRECTORY=" + get_descriptor_path(pin_mount_.get()).string()};
 }
 
 fs::path NodeProcess::get_saved_disk_directory() const {

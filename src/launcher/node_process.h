@@ -23,7 +23,10 @@ class NodeProcess {
   Status start(DiskState disk);
   /// Returns once no process of the node is running.
   Status kill();
-  /// Like kill, and resume() restarts the node.
+  /// Like kill, and discards what outlives the daemon in the machine's memory: its BPF programs and
+  /// flow tables. A start with another disk does that too.
+  Status power_off();
+  /// Like power_off, and resume() restarts the node.
   Status fence();
   Status pause();
   Status resume();
@@ -43,11 +46,16 @@ class NodeProcess {
  private:
   Status set_paused(bool is_paused);
   Status prepare_disk(DiskState disk);
+  /// Returns the environment variables that name the node's memory, after creating that.
+  std::vector<std::string> prepare_memory();
   std::filesystem::path get_saved_disk_directory() const;
 
   const ClusterOptions& options_;
   const NodeSpec& spec_;
   std::optional<ChildProcess> process_;
+  /// Both are freed with this process, however it ends.
+  FileDescriptor pin_mount_;
+  FileDescriptor memory_file_;
   bool is_first_start_ = true;
   bool is_paused_ = false;
   bool is_fenced_ = false;

@@ -168,6 +168,8 @@ void add_dev_commands(CLI::App& app, const GlobalOptions& options) {
   add_node_command(group, "start", "Start stopped nodes");
   add_node_command(group, "pause", "Pause nodes with SIGSTOP");
   add_node_command(group, "resume", "Resume paused nodes");
+  add_node_command(group, "power-off",
+                   "Kill nodes, and discard their BPF programs and flow tables");
   add_node_command(group, "save-disk", "Copy the disks of nodes, for `start --disk old`");
   add_fence_command(group);
 }

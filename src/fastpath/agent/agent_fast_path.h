@@ -99,6 +99,7 @@ class AgentFastPath final : public nat::FlowOffload {
   std::span<const Datagram> send_datagrams(std::span<const Datagram> datagrams);
 
   const KernelFlowTable& get_flows() const { return flows_; }
+  std::size_t get_failure_count() const { return attachments_.get_failure_count(); }
   const BpfObject& get_object() const { return object_; }
 
  private:

@@ -2,9 +2,12 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import json
 import os
+import platform
 import socket
+import struct
 import threading
 import time
 
@@ -26,12 +29,26 @@ vms:
 """
 
 
+def supports_bpf():
+    """Returns whether this process can load a minimal tc program, independently of the daemons."""
+    system_call_number = {"x86_64": 321, "aarch64": 280}[platform.machine()]
+    load_command, tc_program_type = 5, 3
+    return_zero = ctypes.create_string_buffer(struct.pack("=B7xB7x", 0xb7, 0x95))
+    license_name = ctypes.create_string_buffer(b"GPL")
+    attributes = struct.pack("=IIQQ", tc_program_type, 2, ctypes.addressof(return_zero), ctypes.addressof(license_name))
+    descriptor = ctypes.CDLL(None).syscall(system_call_number, load_command, attributes, len(attributes))
+    if descriptor >= 0:
+        os.close(descriptor)
+    return descriptor >= 0 and KERNEL_VERSION >= (6, 1)
+
+
 @pytest.fixture
 def start_cluster(create_cluster, tmp_path):
     def start(*arguments):
         (tmp_path / "region.yaml").write_text(REGION)
         cluster = create_cluster().start("--borders=1", "--controllers=1", "-f", tmp_path / "region.yaml", *arguments)
         if not any(cluster.get_metric(name, "blocknat_fast_path_enabled") for name in ("host-0", "border-0")):
+            assert not supports_bpf(), "the kernel supports BPF, but no daemon has loaded its program"
             pytest.skip("this kernel permits no fast path")
         return cluster
 

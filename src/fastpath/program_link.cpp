@@ -1,0 +1,193 @@
+#include "fastpath/program_link.h"
+
+#include <bpf/bpf.h>
+
+#include <cstring>
+#include <sstream>
+#include <thread>
+
+#include "base/time.h"
+#include "fastpath/clsact_filter.h"
+#include "fastpath/routes.h"
+
+namespace blocknat::fastpath {
+namespace {
+
+constexpr std::string_view kTcxPrefix = "tcx";
+constexpr std::string_view kClsactPrefix = "clsact";
+
+/// The pin of a link, which does nothing without a directory.
+struct LinkPin {
+  FileDescriptor find_object() const {
+    return directory ? directory->find_object(name) : FileDescriptor();
+  }
+  Status pin_object(int descriptor) const {
+    return directory ? directory->pin_object(descriptor, name) : Status();
+  }
+  void unpin_object() const {
+    if (directory) {
+      directory->unpin_object(name);
+    }
+  }
+
+  std::optional<PinDirectory> directory;
+  std::string name;
+};
+
+class TcxLink final : public ProgramLink {
+ public:
+  explicit TcxLink(LinkPin pin) : pin_(std::move(pin)), link_(pin_.find_object()) {}
+
+  Status attach(int program_descriptor, const LinkTarget& target) {
+    if (link_.is_valid() && set_program(program_descriptor)) {
+      return {};
+    }
+    constexpr std::uint32_t kBeforeAll = 1U << 3U;  // BPF_F_BEFORE
+    bpf_link_create_opts options;
+    std::memset(&options, 0, sizeof options);  // libbpf rejects nonzero padding.
+    options.sz = sizeof options;
+    options.flags = target.position == Position::First ? kBeforeAll : 0;
+    FileDescriptor link(bpf_link_create(program_descriptor,
+                                        static_cast<int>(target.interface_index),
+                                        static_cast<bpf_attach_type>(target.hook), &options));
+    if (!link.is_valid()) {
+      return make_system_error("cannot create a tcx link on interface_index={}",
+                               target.interface_index);
+    }
+    link_ = std::move(link);
+    return pin_.pin_object(link_.get());
+  }
+
+  Status set_program(int program_descriptor) override {
+    if (bpf_link_update(link_.get(), program_descriptor, nullptr) != 0) {
+      return make_system_error("cannot update the tcx link");
+    }
+    return {};
+  }
+
+  void detach() override {
+    bpf_link_detach(link_.get());
+    pin_.unpin_object();
+  }
+
+ private:
+  LinkPin pin_;
+  FileDescriptor link_;
+};
+
+/// The pin holds the program array of the filter's dispatcher.
+class ClsactLink final : public ProgramLink {
+ public:
+  explicit ClsactLink(LinkPin pin) : pin_(std::move(pin)), array_(pin_.find_object()) {}
+  ~ClsactLink() override {
+    if (!pin_.directory && filter_) {
+      filter_->remove_filter();
+    }
+  }
+
+  Status attach(int program_descriptor, const LinkTarget& target) {
+    BLOCKNAT_ASSIGN_OR_RETURN(filter, ClsactFilter::load(program_descriptor, target, array_.get()));
+    array_ = duplicate_descriptor(filter.get_array_descriptor());
+    filter_ = std::move(filter);
+    BLOCKNAT_RETURN_IF_ERROR(filter_->set_program(program_descriptor));
+    BLOCKNAT_RETURN_IF_ERROR(pin_.pin_object(array_.get()));
+    return filter_->replace_filter();
+  }
+
+  Status set_program(int program_descriptor) override {
+    if (!filter_) {
+      return make_error("the clsact filter is not loaded");
+    }
+    BLOCKNAT_RETURN_IF_ERROR(filter_->set_program(program_descriptor));
+    return filter_->ensure_attached();
+  }
+
+  void detach() override {
+    const std::uint32_t index = 0;
+    bpf_map_delete_elem(array_.get(), &index);
+    pin_.unpin_object();
+    if (filter_) {
+      filter_->remove_filter();
+    }
+  }
+
+ private:
+  LinkPin pin_;
+  FileDescriptor array_;
+  std::optional<ClsactFilter> filter_;
+};
+
+template <typename Link>
+Result<std::unique_ptr<ProgramLink>> attach_link(int program_descriptor, const LinkTarget& target,
+                                                 const std::optional<PinDirectory>& pins,
+                                                 std::string_view prefix) {
+  auto link =
+      std::make_unique<Link>(LinkPin{pins, fmt::format("{}-{}-{}", prefix, target.interface_index,
+                                                       static_cast<unsigned>(target.hook))});
+  BLOCKNAT_RETURN_IF_ERROR(link->attach(program_descriptor, target));
+  return link;
+}
+
+template <typename Link>
+void detach_links(const PinDirectory& pins, std::string_view prefix,
+                  const std::function<bool(const LinkTarget&)>& is_selected) {
+  // A process that was killed while it pinned a link leaves one under a temporary name.
+  for (const std::string& name : pins.list_names(fmt::format("new-{}-", prefix))) {
+    pins.unpin_object(name);
+  }
+  for (const std::string& name : pins.list_names(prefix)) {
+    std::istringstream fields(name.substr(prefix.size()));
+    unsigned interface_index = 0;
+    unsigned hook = 0;
+    char separator = 0;
+    fields >> separator >> interface_index >> separator >> hook;
+    if (!is_selected || is_selected({interface_index, static_cast<Hook>(hook)})) {
+      Link({pins, name}).detach();
+    }
+  }
+}
+
+}  // namespace
+
+bool has_tcx() {
+  std::uint32_t program_count = 0;
+  return bpf_prog_query(kLoopbackIndex, static_cast<bpf_attach_type>(Hook::Ingress), 0, nullptr,
+                        nullptr, &program_count) == 0;
+}
+
+Result<std::unique_ptr<ProgramLink>> create_link(int program_descriptor, const LinkTarget& target,
+                                                 const std::optional<PinDirectory>& pins,
+                                                 bool uses_tcx) {
+  return uses_tcx ? attach_link<TcxLink>(program_descriptor, target, pins, kTcxPrefix)
+                  : attach_link<ClsactLink>(program_descriptor, target, pins, kClsactPrefix);
+}
+
+void detach_pinned_programs(const PinDirectory& pins,
+                            const std::function<bool(const LinkTarget&)>& is_selected) {
+  detach_links<TcxLink>(pins, kTcxPrefix, is_selected);
+  detach_links<ClsactLink>(pins, kClsactPrefix, is_selected);
+  wait_for_running_programs();
+}
+
+// The kernel ends each update of a map of maps only after the running programs have finished.
+void wait_for_running_programs() {
+  constexpr std::uint32_t kWordSize = sizeof(std::uint32_t);
+  // Only a shortage of memory or descriptors makes this fail.
+  for (;; std::this_thread::sleep_for(100ms)) {
+    const FileDescriptor inner(
+        bpf_map_create(BPF_MAP_TYPE_ARRAY, nullptr, kWordSize, kWordSize, 1, nullptr));
+    bpf_map_create_opts options;
+    std::memset(&options, 0, sizeof options);
+    options.sz = sizeof options;
+    options.inner_map_fd = inner.get();
+    const FileDescriptor outer(
+        bpf_map_create(BPF_MAP_TYPE_ARRAY_OF_MAPS, nullptr, kWordSize, kWordSize, 1, &options));
+    const std::uint32_t index = 0;
+    if (bpf_map_update_elem(outer.get(), &index, &options.inner_map_fd, BPF_ANY) == 0 ||
+        inner.get() == -EPERM) {
+      return;
+    }
+  }
+}
+
+}  // namespace blocknat::fastpath
