@@ -89,6 +89,9 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
       border_membership_ = record.border_membership();
       output.borders_changed = true;
       return {};
+    case proto::LogRecord::kWitnessMarker:
+      witness_marker_ = record.witness_marker();
+      return {};
     case proto::LogRecord::kHistoryLoss:
       history_loss_ = record.history_loss().evidence();
       return {};
@@ -227,6 +230,9 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   leases_.revoke_all_blocks();
   incarnations_.clear();
   history_loss_.reset();
+  // The lost history may have had other witnesses.
+  witness_marker_.set_settled(false);
+  witness_marker_.clear_previous_witnesses();
   const std::uint64_t increment = std::min(revoke_all.lease_id_increment(), kMaxLeaseIdIncrement);
   next_lease_id_ += increment;
   resources_.skip_uids(kMinSkippedGatewayUids + increment % kMinSkippedGatewayUids,

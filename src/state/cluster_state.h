@@ -86,6 +86,8 @@ class ClusterState {
   /// Members carry their current declaration. A member that is no longer declared is drained.
   const proto::BorderMembership& get_border_membership() const { return border_membership_; }
   const proto::Border* find_member_border(std::string_view name) const;
+  /// Has no position until the leader has chosen witnesses.
+  const proto::WitnessMarker& get_witness_marker() const { return witness_marker_; }
   /// Returns the default value for a host that has not registered.
   Incarnation get_incarnation(HostId host_id) const;
   AddressUse get_address_use(Ipv4Address address) const;
@@ -134,6 +136,7 @@ class ClusterState {
   std::map<Ipv4Address, AddressUse> inactive_addresses_;
   std::uint64_t next_lease_id_ = 1;
   proto::BorderMembership border_membership_;
+  proto::WitnessMarker witness_marker_;
   proto::Takeover leader_;
   std::vector<proto::EpochFork> epoch_forks_;
   std::optional<std::string> history_loss_;

@@ -33,6 +33,7 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
   }
   state.next_lease_id_ = snapshot.next_lease_id();
   state.border_membership_ = snapshot.border_membership();
+  state.witness_marker_ = snapshot.witness_marker();
   state.leader_ = snapshot.leader();
   state.epoch_forks_.assign(snapshot.epoch_forks().begin(), snapshot.epoch_forks().end());
   if (snapshot.has_history_loss()) {
@@ -56,6 +57,9 @@ std::string ClusterState::encode_snapshot(StateScope scope) const {
   }
   snapshot.set_next_lease_id(next_lease_id_);
   *snapshot.mutable_border_membership() = border_membership_;
+  if (witness_marker_.has_position()) {
+    *snapshot.mutable_witness_marker() = witness_marker_;
+  }
   *snapshot.mutable_leader() = leader_;
   snapshot.mutable_epoch_forks()->Add(epoch_forks_.begin(), epoch_forks_.end());
   if (history_loss_) {

@@ -17,6 +17,8 @@ enum class Feature : std::uint8_t {
   VmLeases = 0,
   /// A quarantine lasts only `reuse_delay`, and does not keep an address from changing gateways.
   EarlyReclaim = 1,
+  /// Hosts attest fences, borders forward under a permit, and a fence skips silent borders.
+  Witnesses = 2,
 };
 
 struct FeatureDefinition {
@@ -31,6 +33,7 @@ struct FeatureDefinition {
 inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::VmLeases, .name = "vm_leases"},
     {.feature = Feature::EarlyReclaim, .name = "early_reclaim", .concerns_borders = true},
+    {.feature = Feature::Witnesses, .name = "witnesses", .concerns_borders = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {
