@@ -17,6 +17,8 @@ enum class BorderCondition : std::uint8_t {
   Lagging,
   /// It hears neither controllers nor peers, so it would miss new leases.
   Isolated,
+  /// Its underlay link or its uplink loses packets.
+  Lossy,
   /// It reaches no host, or far fewer than the other borders do.
   HostsUnreachable,
   Healthy,

@@ -77,6 +77,12 @@ void BorderCore::set_uplink_up(bool is_up, MonotonicTime current_time) {
   }
 }
 
+void BorderCore::set_path_condition(BorderCondition condition, MonotonicTime current_time) {
+  if (std::exchange(path_condition_, condition) != condition) {
+    reconcile(current_time);
+  }
+}
+
 void BorderCore::handle_timeout(MonotonicTime current_time) {
   reconcile(current_time);
 }
@@ -213,6 +219,9 @@ BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const
   }
   if (!has_controller(current_time) && count_live_peers(current_time) == 0) {
     return BorderCondition::Isolated;
+  }
+  if (path_condition_ != BorderCondition::Healthy) {
+    return path_condition_;
   }
   return current_time < reach_deadline_ ? BorderCondition::Healthy
                                         : BorderCondition::HostsUnreachable;

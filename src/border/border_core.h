@@ -37,6 +37,8 @@ class BorderCore {
   void handle_write_completion(bool succeeded, MonotonicTime current_time);
   /// Reports whether the router is reachable and the forwarders run. Initially true.
   void set_uplink_up(bool is_up, MonotonicTime current_time);
+  /// Reports what the PathMonitor concludes: Healthy, Lossy or HostsUnreachable.
+  void set_path_condition(BorderCondition condition, MonotonicTime current_time);
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
 
@@ -96,6 +98,7 @@ class BorderCore {
   MonotonicTime reach_deadline_;
   RelayMap relays_;
   bool is_uplink_up_ = true;
+  BorderCondition path_condition_ = BorderCondition::Healthy;
   std::uint64_t round_token_ = 0;
   std::uint64_t report_sequence_ = 0;
   std::uint64_t repaired_slot_count_ = 0;

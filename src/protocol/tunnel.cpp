@@ -1,26 +1,28 @@
 #include "protocol/tunnel.h"
 
+#include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 
 namespace blocknat::tunnel {
 namespace {
 
-/// Version 0, 40 bytes of options, O and critical bits, protocol IPv4, VNI 0.
-constexpr std::uint64_t kControlGeneve = 0x0ac0'0800'0000'0000ULL;
-constexpr std::uint8_t kControlOptionWordCount = 9;
 constexpr std::uint32_t kForwardingFlag = 1;
 constexpr std::uint32_t kPrefersOthersFlag = 2;
+constexpr std::uint32_t kLoopsAddressProbesFlag = 4;
 
 /// The layout of every control frame.
 struct ControlFrame {
-  boost::endian::big_uint64_t geneve = kControlGeneve;
+  boost::endian::big_uint64_t geneve = __builtin_bswap64(ControlHeader::kGeneve);
   boost::endian::big_uint16_t option_class = kOptionClass;
   FrameKind kind = FrameKind::Probe;
-  std::uint8_t option_word_count = kControlOptionWordCount;
+  std::uint8_t option_word_count = ControlHeader::kOptionWordCount;
   boost::endian::big_uint32_t host_id = 0;
-  /// The incarnation of a Probe, the border ID of a ProbeReply or the lease ID of a Fenced.
+  /// The incarnation of a Probe, the border ID of a ProbeReply, the lease ID of a Fenced, the
+  /// border address of a PathCheck or BorderNotice, or the token of an AddressProbe.
   boost::endian::big_uint64_t identifier = 0;
-  boost::endian::big_uint32_t probe_sequence = 0;
+  /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, or the
+  /// public address of an AddressProbe.
+  boost::endian::big_uint32_t argument = 0;
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
@@ -49,7 +51,7 @@ void append_control(Bundler& bundler, Endpoint destination, const Probe& probe) 
                {.kind = FrameKind::Probe,
                 .host_id = probe.host_id.get_value(),
                 .identifier = probe.incarnation,
-                .probe_sequence = probe.sequence});
+                .argument = probe.sequence});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& reply) {
@@ -57,9 +59,10 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
                {.kind = FrameKind::ProbeReply,
                 .host_id = reply.host_id.get_value(),
                 .identifier = reply.border_id.get_value(),
-                .probe_sequence = reply.sequence,
+                .argument = reply.sequence,
                 .flags = (reply.is_forwarding ? kForwardingFlag : 0) |
-                         (reply.prefers_others ? kPrefersOthersFlag : 0)});
+                         (reply.prefers_others ? kPrefersOthersFlag : 0) |
+                         (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -81,11 +84,27 @@ void append_control(Bundler& bundler, Endpoint destination, const PathCheck& che
                 .identifier = check.silent_border_address.get_value()});
 }
 
+void append_control(Bundler& bundler, Endpoint destination, const BorderNotice& notice) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::BorderNotice,
+                .host_id = notice.host_id.get_value(),
+                .identifier = notice.border_address.get_value(),
+                .argument = static_cast<std::uint32_t>(notice.lifetime / 1ms)});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& probe) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::AddressProbe,
+                .host_id = probe.host_id.get_value(),
+                .identifier = probe.token,
+                .argument = probe.public_address.get_value()});
+}
+
 Probe Frame::get_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
           .incarnation = frame.identifier,
-          .sequence = frame.probe_sequence,
+          .sequence = frame.argument,
           .revision = frame.get_revision()};
 }
 
@@ -93,10 +112,11 @@ ProbeReply Frame::get_probe_reply() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
           .border_id = BorderId(static_cast<std::uint32_t>(frame.identifier)),
-          .sequence = frame.probe_sequence,
+          .sequence = frame.argument,
           .is_forwarding = (frame.flags & kForwardingFlag) != 0,
           .prefers_others = (frame.flags & kPrefersOthersFlag) != 0,
-          .revision = frame.get_revision()};
+          .revision = frame.get_revision(),
+          .loops_address_probes = (frame.flags & kLoopsAddressProbesFlag) != 0};
 }
 
 Fenced Frame::get_fenced() const {
@@ -107,14 +127,24 @@ PathCheck Frame::get_path_check() const {
   return {get_host_id(), Ipv4Address(static_cast<std::uint32_t>(load_frame(bytes_).identifier))};
 }
 
+BorderNotice Frame::get_border_notice() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), Ipv4Address(static_cast<std::uint32_t>(frame.identifier)),
+          std::min<Duration>(frame.argument.value() * 1ms, BorderNotice::kMaxLifetime)};
+}
+
+AddressProbe Frame::get_address_probe() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), Ipv4Address(frame.argument), frame.identifier};
+}
+
 bool FrameReader::has_control_header() const {
   if (remaining_.size() < kControlFrameSize) {
     return false;
   }
-  const ControlFrame frame = load_frame(remaining_);
-  return frame.geneve == kControlGeneve && frame.option_class == kOptionClass &&
-         frame.option_word_count == kControlOptionWordCount && frame.kind >= FrameKind::Probe &&
-         frame.kind <= FrameKind::PathCheck;
+  const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
+  return header.is_valid() && header.kind >= FrameKind::Probe &&
+         header.kind <= FrameKind::AddressProbe;
 }
 
 }  // namespace blocknat::tunnel

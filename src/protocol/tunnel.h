@@ -38,6 +38,8 @@ struct ProbeReply {
   bool prefers_others = false;
   /// The revision of the border's installed table.
   LogPosition revision;
+  /// The border sends AddressProbe frames through its router.
+  bool loops_address_probes = false;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -69,6 +71,29 @@ struct PathCheck {
   Ipv4Address silent_border_address;
 };
 
+/// Border to agent: another border has stopped answering, cannot forward or loses packets.
+struct BorderNotice {
+  static constexpr Duration kMaxLifetime = 5s;
+
+  HostId host_id;
+  Ipv4Address border_address;
+  /// How long the host should avoid that border, in whole milliseconds. 0 revokes a notice.
+  Duration lifetime{};
+
+  bool operator==(const BorderNotice&) const = default;
+};
+
+/// Tests whether replies to a public address can arrive. It travels from the agent to a border,
+/// from there to the router as a packet for `public_address`, and back through any border.
+struct AddressProbe {
+  HostId host_id;
+  Ipv4Address public_address;
+  /// Returned unchanged. Anyone can send such a packet, so it must not be predictable.
+  std::uint64_t token = 0;
+
+  bool operator==(const AddressProbe&) const = default;
+};
+
 inline constexpr std::size_t kControlFrameSize = 48;
 
 /// Appends a data frame header and returns the `packet_size` bytes that follow it, which the
@@ -86,6 +111,8 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced);
 void append_control(Bundler& bundler, Endpoint destination, const Echo& echo);
 void append_control(Bundler& bundler, Endpoint destination, const PathCheck& check);
+void append_control(Bundler& bundler, Endpoint destination, const BorderNotice& notice);
+void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& probe);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -107,6 +134,8 @@ class Frame {
   ProbeReply get_probe_reply() const;
   Fenced get_fenced() const;
   PathCheck get_path_check() const;
+  BorderNotice get_border_notice() const;
+  AddressProbe get_address_probe() const;
 
  private:
   const DataHeader& get_header() const {

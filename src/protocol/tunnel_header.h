@@ -18,6 +18,8 @@ enum class FrameKind : uint8_t {
   Fenced = 0x84,
   Echo = 0x85,
   PathCheck = 0x86,
+  BorderNotice = 0x87,
+  AddressProbe = 0x88,
 };
 
 /// Geneve header (RFC 8926) and its one option, followed on the wire by an IPv4 packet.
@@ -41,6 +43,26 @@ struct __attribute__((packed, may_alias)) DataHeader {
 
 inline constexpr uint32_t kDataHeaderSize = 24;
 static_assert(sizeof(DataHeader) == kDataHeaderSize);
+
+/// The start of every control frame, in network byte order. See ControlFrame in tunnel.cpp.
+struct __attribute__((packed, may_alias)) ControlHeader {
+  /// Version 0, 40 bytes of options, O and critical bits, protocol IPv4, VNI 0.
+  static constexpr uint64_t kGeneve = __builtin_bswap64(0x0ac0'0800'0000'0000ULL);
+  static constexpr uint8_t kOptionWordCount = 9;
+
+  uint64_t geneve;
+  uint16_t option_class;
+  FrameKind kind;
+  uint8_t option_word_count;
+  uint32_t host_id;
+  uint64_t identifier;
+  uint32_t argument;
+
+  constexpr bool is_valid() const {
+    return geneve == kGeneve && option_class == __builtin_bswap16(kOptionClass) &&
+           option_word_count == kOptionWordCount;
+  }
+};
 
 /// Bytes that the tunnel adds to a packet: outer IPv4, UDP and DataHeader.
 inline constexpr uint32_t kEncapsulationOverhead = 20 + 8 + kDataHeaderSize;

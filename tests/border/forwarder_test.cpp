@@ -128,6 +128,34 @@ class ForwarderTest : public testing::Test {
   std::vector<RecordingSink::SentDatagram> taken_datagrams_;
 };
 
+TEST_F(ForwarderTest, ReturnsAnAddressProbeOnlyThroughTheRouter) {
+  uplink_.can_loop = true;
+  const tunnel::AddressProbe probe{kHolder, kPublicAddress, /*token=*/0x0123'4567'89ab'cdef};
+  tunnel::append_control(sender_bundler_, {}, probe);
+  deliver_frames(get_host_underlay(kHolder));
+  EXPECT_THAT(take_frames(tunnel::FrameKind::AddressProbe), IsEmpty());
+  ASSERT_EQ(uplink_.packets.size(), 1U);
+
+  send_inbound(uplink_.packets[0]);
+
+  const auto frames = take_frames(tunnel::FrameKind::AddressProbe);
+  ASSERT_EQ(frames.size(), 1U);
+  EXPECT_EQ(frames[0].first, get_host_underlay(kHolder));
+  EXPECT_EQ(frames[0].second.get_address_probe(), probe);
+}
+
+TEST_F(ForwarderTest, LoopsNoAddressProbeForAnotherHostOrAnExternalAddress) {
+  uplink_.can_loop = true;
+  tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kPublicAddress});
+  deliver_frames(get_host_underlay(kOtherHost));
+  tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kServer.address});
+  deliver_frames(get_host_underlay(kHolder));
+
+  EXPECT_THAT(uplink_.packets, IsEmpty());
+  EXPECT_EQ(get_drop_count(DropReason::UnknownSender), 1U);
+  EXPECT_EQ(get_drop_count(DropReason::ForbiddenDestination), 1U);
+}
+
 TEST_F(ForwarderTest, ForwardsABundleOfTheLeaseHolderInOrder) {
   std::vector<Bytes> packets;
   for (std::size_t size = 0; size < 200; ++size) {

@@ -167,7 +167,10 @@ struct RecordingUplink final : UplinkSink {
     }
   }
 
+  bool can_loop_packets() const override { return can_loop; }
+
   std::vector<Bytes> packets;
+  bool can_loop = false;
 };
 
 }  // namespace blocknat::border

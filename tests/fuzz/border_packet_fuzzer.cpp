@@ -59,8 +59,9 @@ Bytes convert_to_frames(Bytes input) {
   return sink.datagrams.empty() ? Bytes() : std::exchange(sink.datagrams, {}).front().bytes;
 }
 
-/// A frame for a host without a lease must be an unchanged relay of one in `peer_datagram`, or a
-/// path check from that peer. A host's path check may go only to the live peer.
+/// A frame for a host without a lease must be an address probe, an unchanged relay of one in
+/// `peer_datagram`, or a path check from that peer. A host's path check may go only to the live
+/// peer.
 void check_outputs(RecordingSink& tunnel_sink, const RecordingUplink& uplink,
                    const Bytes& peer_datagram = {}) {
   for (auto& datagram : std::exchange(tunnel_sink.datagrams, {})) {
@@ -75,6 +76,7 @@ void check_outputs(RecordingSink& tunnel_sink, const RecordingUplink& uplink,
         continue;
       }
       BLOCKNAT_CHECK(frame.get_host_id() != HostId(2) ||
+                         frame.get_kind() == tunnel::FrameKind::AddressProbe ||
                          !std::ranges::search(peer_datagram, frame.get_bytes()).empty(),
                      "frame for a host without a lease");
     }

@@ -43,13 +43,17 @@ TEST_F(TunnelTest, DataFrameIsGeneveWithOneCriticalOption) {
 
 TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
   const Probe probe{HostId(1), 2, 3, {4, 5}};
-  const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}};
+  const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}, true};
+  const BorderNotice notice{HostId(16), Ipv4Address(17), 18ms};
+  const AddressProbe address_probe{HostId(19), Ipv4Address(20), std::uint64_t{21} << 40U};
   const Fenced fenced{HostId(11), LeaseId(std::uint64_t{12} << 40U), {13, 14}};
   append_control(bundler_, kPeer, probe);
   append_packet();
   append_control(bundler_, kPeer, reply);
   append_control(bundler_, kPeer, fenced);
   append_control(bundler_, kPeer, Echo{HostId(15)});
+  append_control(bundler_, kPeer, notice);
+  append_control(bundler_, kPeer, address_probe);
   std::vector<std::uint8_t> datagram = take_datagram();
 
   FrameReader reader(datagram);
@@ -58,7 +62,7 @@ TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
     frames.push_back(frame_);
   }
 
-  ASSERT_EQ(frames.size(), 5U);
+  ASSERT_EQ(frames.size(), 7U);
   EXPECT_FALSE(reader.is_malformed());
   EXPECT_EQ(frames[0].get_probe(), probe);
   EXPECT_EQ(frames[1].get_lease_id(), LeaseId(0x030405));
@@ -67,6 +71,8 @@ TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
   EXPECT_EQ(frames[3].get_fenced(), fenced);
   EXPECT_EQ(frames[4].get_kind(), FrameKind::Echo);
   EXPECT_EQ(frames[4].get_host_id(), HostId(15));
+  EXPECT_EQ(frames[5].get_border_notice(), notice);
+  EXPECT_EQ(frames[6].get_address_probe(), address_probe);
 }
 
 TEST_F(TunnelTest, RejectsEveryTruncationAndAnotherVersion) {

@@ -29,14 +29,21 @@ enum class DropReason : std::uint8_t {
   Overload,
   /// The datagram was queued while the process was stalled.
   Stall,
+  /// The kernel had no room in the queue of the tunnel socket or the uplink, or it had expired.
+  QueueOverflow,
+  /// The kernel refused to send the packet.
+  SendError,
+  /// The fast path could not add or remove the tunnel headers.
+  FastPathError,
 };
 
 /// Metric labels, indexed by DropReason.
 inline constexpr auto kDropReasonNames = std::to_array<std::string_view>(
     {"not_forwarding", "malformed_frame", "malformed_packet", "unsupported_protocol",
      "unknown_sender", "lease_mismatch", "forbidden_destination", "no_lease", "revoked_block",
-     "invalid_fragment", "reassembly_timeout", "overload", "stall"});
-static_assert(kDropReasonNames.size() == static_cast<std::size_t>(DropReason::Stall) + 1);
+     "invalid_fragment", "reassembly_timeout", "overload", "stall", "queue_overflow", "send_error",
+     "fast_path_error"});
+static_assert(kDropReasonNames.size() == static_cast<std::size_t>(DropReason::FastPathError) + 1);
 
 /// A counter that one thread increments, without a locked instruction, and any thread reads.
 class SingleWriterCounter {
@@ -58,6 +65,8 @@ struct ForwarderCounters {
   SingleWriterCounter hairpin_packets;
   SingleWriterCounter relayed_fragments;
   SingleWriterCounter relayed_packets;
+  SingleWriterCounter sent_address_probes;
+  SingleWriterCounter returned_address_probes;
   std::array<SingleWriterCounter, kDropReasonNames.size()> drops;
 
   void count_drop(DropReason reason, std::uint64_t amount = 1) {

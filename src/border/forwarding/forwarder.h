@@ -22,6 +22,11 @@ class UplinkSink {
 
   /// Sends, queues or drops each IPv4 packet, and keeps no reference to it.
   virtual void send_packets(PacketBatch packets) = 0;
+
+  /// Returns whether loop_packet works.
+  virtual bool can_loop_packets() const { return false; }
+  /// Sends a packet for a public address to the router, although this machine has a route to it.
+  virtual void loop_packet(std::span<std::uint8_t> packet) { send_packets({&packet, 1}); }
 };
 
 /// The packet path of a border: checks leases (S5), routes replies to their hosts and answers
@@ -73,6 +78,9 @@ class Forwarder {
 
   void handle_control_frame(tunnel::Frame frame, Ipv4Address sender);
   void send_echoes();
+  void loop_address_probe(const tunnel::AddressProbe& probe);
+  /// Returns false unless `packet` is a looped probe of a declared host.
+  bool return_address_probe(std::span<const std::uint8_t> packet);
 
   /// Returns the public endpoint whose lease the frame's packet needs. Returns nothing if the frame
   /// has been dropped or handled otherwise.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "border/forwarding/forwarder.h"
+#include "border/forwarding/looped_probe.h"
 #include "packet/address_class.h"
 #include "packet/build.h"
 
@@ -50,7 +51,10 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
                            .sequence = probe.sequence,
                            .is_forwarding = view_.is_forwarding && view_.is_uplink_up,
                            .prefers_others = view_.prefers_others,
-                           .revision = view_.revision});
+                           .revision = view_.revision,
+                           .loops_address_probes = uplink_.can_loop_packets()});
+  } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
+    loop_address_probe(frame.get_address_probe());
   } else {
     counters_.count_drop(DropReason::MalformedFrame);
   }
@@ -84,6 +88,40 @@ void Forwarder::send_echoes() {
   }
 }
 
+void Forwarder::loop_address_probe(const tunnel::AddressProbe& probe) {
+  if (!check_forwarding(1)) {
+    return;
+  }
+  if (!uplink_.can_loop_packets() || !view_.table->addresses.contains(probe.public_address)) {
+    counters_.count_drop(DropReason::ForbiddenDestination);
+    return;
+  }
+  // Some routers drop a packet whose source equals its destination.
+  const std::vector<Ipv4Address>& addresses = view_.table->addresses.get_keys();
+  std::size_t source_index = echo_random_.draw_below(addresses.size());
+  if (addresses[source_index] == probe.public_address) {
+    source_index = (source_index + 1) % addresses.size();
+  }
+  auto packet = build_looped_probe(probe, addresses[source_index]);
+  uplink_.loop_packet(packet);
+  counters_.sent_address_probes.increment();
+}
+
+bool Forwarder::return_address_probe(std::span<const std::uint8_t> packet) {
+  if (!is_looped_probe(packet)) {
+    return false;
+  }
+  const tunnel::AddressProbe probe = parse_looped_probe(packet);
+  const Endpoint* underlay = view_.table->host_underlays.find_value(probe.host_id);
+  const Ipv4Address source(view_header<Ipv4Header>(packet.data()).source.get());
+  if (underlay == nullptr || !view_.table->addresses.contains(source)) {
+    return false;
+  }
+  tunnel::append_control(tunnel_bundler_, *underlay, probe);
+  counters_.returned_address_probes.increment();
+  return true;
+}
+
 void Forwarder::reject_outbound(tunnel::Frame frame, BlockRoute route, Ipv4Address sender) {
   if (forward_relayed_frame(frame, sender)) {
     return;
@@ -106,6 +144,9 @@ void Forwarder::reject_outbound(tunnel::Frame frame, BlockRoute route, Ipv4Addre
 }
 
 void Forwarder::reject_inbound(std::span<const std::uint8_t> packet, bool is_revoked) {
+  if (return_address_probe(packet)) {
+    return;
+  }
   counters_.count_drop(is_revoked ? DropReason::RevokedBlock : DropReason::NoLease);
   // A peer of a revoked flow is told to stop before the block gets its next holder.
   ParsedPacket parsed;

@@ -1,0 +1,44 @@
+// The packet that carries a tunnel::AddressProbe through the router and back.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "packet/headers.h"
+#include "protocol/tunnel.h"
+
+namespace blocknat::border {
+
+/// Below the leased ports. Routers do not filter it as they do the classic echo port.
+inline constexpr std::uint16_t kLoopedProbePort = 862;
+
+struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
+  struct BLOCKNAT_WIRE_LAYOUT Payload {
+    BigEndian<std::uint32_t> host_id;
+    std::array<std::uint8_t, 8> token;
+  };
+
+  Ipv4Header ip;
+  UdpHeader udp;
+  Payload payload;
+};
+
+/// `packet` may be malformed.
+inline bool is_looped_probe(std::span<const std::uint8_t> packet) {
+  if (packet.size() != sizeof(LoopedProbe)) [[likely]] {
+    return false;
+  }
+  const auto& probe = view_header<LoopedProbe>(packet.data());
+  return probe.ip.version_and_length == kIpv4WithoutOptions && !probe.ip.is_fragment() &&
+         probe.ip.protocol == IpProtocol::Udp &&
+         probe.udp.destination_port.get() == kLoopedProbePort &&
+         probe.udp.source_port.get() < kLoopedProbePort;
+}
+
+std::array<std::uint8_t, sizeof(LoopedProbe)> build_looped_probe(const tunnel::AddressProbe& probe,
+                                                                 Ipv4Address source);
+
+/// Requires is_looped_probe(packet).
+tunnel::AddressProbe parse_looped_probe(std::span<const std::uint8_t> packet);
+
+}  // namespace blocknat::border
