@@ -37,3 +37,26 @@ Repetition alone varies neither the multipath hash nor the test order, so we als
 TUN devices of three borders reproduced it in 6 of 76 rounds: BIRD had BFD sessions on `nat0`, but no socket to send on. The probable
 cause is that Linux announces an address before it adds the local route, so BIRD's one `bind` fails. With the address added before
 the device is set up, 0 of 141 rounds failed.
+
+## A traceroute that never finished
+
+`traceroute -M icmp` printed three hops and then nothing for 90 s, once. The NAT was not involved.
+
+| Guess | Check | Result |
+| --- | --- | --- |
+| An echo ID or public port that is translated wrongly | 76,000 echo requests, with every ID | None lost |
+| State that earlier tests leave in the NAT | 6,000 probes of the last hop alone, after the other tests, on each path | None lost |
+| A race in the VM | 2,426 whole traces on a new cluster | 18 hung after the same three hops |
+
+A hung traceroute was using a whole CPU, with the echo reply in its socket's receive queue. The error queue was empty, and
+`SO_ERROR` was `EHOSTUNREACH`. Linux queues an ICMP error and wakes the reader before it sets `SO_ERROR`. A reader that dequeues the
+error in between sees `POLLERR` from then on, and traceroute 2.1.2 then reads only the error queue, in a loop without a timeout.
+Reading `SO_ERROR` through `pidfd_getfd` let each hung process finish with its fourth hop. It also hung without a NAT on the path, in 10
+of 1,221 traces, when another CPU received its packets.
+
+The test now steers the VM's packets to the CPU on which traceroute runs, so the two steps cannot be separated: 0 of 3,795 traces hung.
+
+## A path MTU of 1,200
+
+`test_fragmentation_needed_reaches_only_the_sender_with_its_header_restored` failed in every run on Linux 7.3, which locked the
+route's MTU at 1,280 after an error that reported 1,200, also without a NAT. The test uses 1,300.

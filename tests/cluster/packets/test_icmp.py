@@ -48,17 +48,18 @@ def test_port_unreachable_from_the_vm_reaches_the_server_socket(endpoints):
 
 def test_fragmentation_needed_reaches_only_the_sender_with_its_header_restored(private_endpoints):
     endpoints = private_endpoints
-    endpoints.cluster.run_in("router", "ip", "link", "set", "internet", "mtu", 1200)
+    # Some kernels accept no path MTU below 1,280.
+    endpoints.cluster.run_in("router", "ip", "link", "set", "internet", "mtu", 1300)
     raw_client, *others = map(endpoints.create_raw_socket, ["client", "neighbor", "other-tenant"])
     client = endpoints.create_socket("client", socket.SOCK_DGRAM)
     client.connect((SERVER_ADDRESS, next(server_ports)))
-    client.send(bytes(1300))
+    client.send(bytes(1400))
 
-    error = raw_client.receive(has_fields(ICMP, type=3, code=4, nexthopmtu=1200))
+    error = raw_client.receive(has_fields(ICMP, type=3, code=4, nexthopmtu=1300))
     assert (error[IPerror].src, error[UDPerror].sport) == client.getsockname()
     for other in others:
         other.assert_not_received(has_fields(ICMP))
-    assert client.getsockopt(socket.IPPROTO_IP, IP_MTU) == 1200
+    assert client.getsockopt(socket.IPPROTO_IP, IP_MTU) == 1300
 
 
 def test_error_that_the_router_returns_to_the_sending_border_reaches_the_vm(create_cluster):

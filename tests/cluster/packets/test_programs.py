@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import random
 import re
 import subprocess
@@ -74,10 +75,20 @@ def test_ping_with_fragments(endpoints):
     assert " 3 received" in result.stdout
 
 
-def test_traceroute_shows_every_hop(endpoints):
+def steer_received_packets(cluster, namespace, cpu):
+    """Makes the namespace's kernel process every packet of eth0 on `cpu`."""
+    mask = f"{1 << cpu % 32:x}" + ",00000000" * (cpu // 32)
+    cluster.run_in(namespace, "sh", "-c", "tee /sys/class/net/eth0/queues/rx-*/rps_cpus", input=mask)
+
+
+def test_traceroute_shows_every_hop(private_endpoints):
+    # Linux queues an ICMP error on a socket before it sets SO_ERROR. If traceroute dequeues the error in between, on
+    # another CPU, it polls POLLERR forever. See journal/intermittent-tests.md.
+    cluster, cpu = private_endpoints.cluster, min(os.sched_getaffinity(0))
+    steer_received_packets(cluster, "client", cpu)
     for method in "default", "icmp", "tcp":
-        command = ["traceroute", "-n", "-q1", "-N1", "-M", method, SERVER_ADDRESS]
-        output = endpoints.cluster.run_in("client", *command).stdout
+        command = ["taskset", "-c", cpu, "traceroute", "-n", "-q1", "-N1", "-M", method, SERVER_ADDRESS]
+        output = cluster.run_in("client", *command).stdout
         hops = [line.split()[1] for line in output.splitlines()[1:]]
         assert len(hops) >= 3 and hops[-1] == SERVER_ADDRESS and "*" not in hops, output
 
