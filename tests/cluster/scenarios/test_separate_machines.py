@@ -14,16 +14,16 @@ SMOKE_SCENARIO = SCENARIO_DIRECTORY / "smoke.yaml"
 MACHINE_COUNT = 9
 
 
-def run_on_machines(directory, prefix_by_address, *arguments):
-    """Runs the smoke scenario with a launcher per address, each behind its command prefix. Returns the report."""
+def run_on_machines(directory, prefix_by_address, *arguments, scenario_path=SMOKE_SCENARIO):
+    """Runs a scenario with a launcher per address, each behind its command prefix. Returns the report."""
     credentials = directory / "credentials"
     subprocess.run([BLOCKNAT, "sim", "credentials", credentials], check=True)
     arguments = [*arguments, "--machines", ",".join(prefix_by_address), "--credentials", credentials, "--machine-index"]
     prefixes = list(prefix_by_address.values())
-    followers = [start_scenario(SMOKE_SCENARIO, *arguments, index, command_prefix=prefixes[index])
+    followers = [start_scenario(scenario_path, *arguments, index, command_prefix=prefixes[index])
                  for index in range(1, len(prefixes))]
     try:
-        report = run_scenario(SMOKE_SCENARIO, directory, *arguments, 0, command_prefix=prefixes[0])
+        report = run_scenario(scenario_path, directory, *arguments, 0, command_prefix=prefixes[0])
         for follower in followers:
             output, _ = follower.communicate(timeout=30)
             assert follower.returncode == 0, output
@@ -68,8 +68,12 @@ def machines():
 
 
 def test_launchers_on_several_addresses_merge_their_results(tmp_path):
+    scenario_path = tmp_path / "scenario.yaml"
+    scenario_path.write_text(
+        SMOKE_SCENARIO.read_text() + "faults: [{at: 1s, action: kill, target: border, for: 1s, disk: old}]\n")
     report = run_on_machines(
-        tmp_path, {f"127.0.{1 + os.getpid() % 250}.{index + 1}": [] for index in range(MACHINE_COUNT)})
+        tmp_path, {f"127.0.{1 + os.getpid() % 250}.{index + 1}": [] for index in range(MACHINE_COUNT)},
+        scenario_path=scenario_path)
 
     assert report["machine_count"] == MACHINE_COUNT
     assert report["connections_per_second"] == pytest.approx(620, rel=0.1)

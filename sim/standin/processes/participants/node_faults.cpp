@@ -57,7 +57,9 @@ Status NodeFaults::save_old_disks() {
     }
   }
   for (const NodeSpec* node : nodes) {
-    BLOCKNAT_RETURN_IF_ERROR(cluster_.save_disk(node->name));
+    if (node->is_local) {
+      BLOCKNAT_RETURN_IF_ERROR(cluster_.save_disk(node->name));
+    }
   }
   return {};
 }
