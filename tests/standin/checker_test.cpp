@@ -64,6 +64,28 @@ TEST(CheckerTest, ReportsCorruptAndMistranslatedReplies) {
       expected);
 }
 
+TEST(CheckerTest, ReportsShiftThatIsNotUndoneInAReply) {
+  const auto expected = ElementsAre("violations.corrupt_packets is 1");
+  EXPECT_THAT(plant_in_one_reply([](Delivery& delivery) { ++delivery.packet.acknowledgment; }),
+              expected);
+  EXPECT_THAT(plant_in_one_reply([](Delivery& delivery) { ++delivery.packet.echoed_timestamp; }),
+              expected);
+}
+
+TEST(CheckerTest, ReportsShiftThatChangesDuringAFlow) {
+  for (const auto field : {&Packet::sequence, &Packet::timestamp}) {
+    TestNetwork network(kTraffic);
+    bool is_planted = false;
+    network.outbound_filter = [&](Packet& packet) {
+      if (packet.tcp_flags == (kAck | kPsh) && !std::exchange(is_planted, true)) {
+        packet.*field += 1 << 24;
+      }
+      return true;
+    };
+    EXPECT_THAT(run_and_list_failures(network), ElementsAre("violations.corrupt_packets is 1"));
+  }
+}
+
 TEST(CheckerTest, ReportsFlowThatIsResetOrChangesItsPublicPort) {
   const auto expected = ElementsAre("violations.broken_flows is 1");
   EXPECT_THAT(plant_in_one_reply([](Delivery& delivery) { ++delivery.packet.tag.observation; }),
@@ -159,6 +181,17 @@ class BindingCheckerTest : public testing::Test {
     checker.check_packet(packet, tick);
   }
 
+  /// Sends a TCP segment, or a DNS query if `tcp_flags` is 0, on one public tuple.
+  void send_from_port(std::uint16_t private_port, Tick tick, std::uint8_t tcp_flags,
+                      std::uint8_t tag_flags = 0, std::uint32_t vm = 0) {
+    const Protocol protocol = tcp_flags != 0 ? Protocol::Tcp : Protocol::Dns;
+    Packet packet = make_outbound_packet(plan, {vm, 0, private_port, protocol}, tick);
+    packet.source = {get_public_address(0), 2048};
+    packet.tcp_flags = tcp_flags;
+    packet.tag.flags = tag_flags;
+    checker.check_packet(packet, tick);
+  }
+
   Plan plan = make_test_plan(kTraffic);
   TrafficStatistics statistics;
   BindingChecker checker{plan, 1024, 0, statistics};
@@ -233,18 +266,41 @@ TEST_F(BindingCheckerTest, ReportsPrivateSourceAndAnotherTenantsAddress) {
   EXPECT_EQ(violations, ViolationCounts{.corrupt_packets = 2});
 }
 
-TEST(BindingTableTest, RemovesExactlyTheExpiredBindings) {
-  BindingTable table(1000);
+TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
+  send_from_port(5000, 100, kSyn);
+  send_from_port(5000, 101, kFin, FlowTag::kClosing);
+  send_from_port(5001, 102, kSyn);
+  send_from_port(5000, 102, kAck, FlowTag::kClosing);
+  send_from_port(5001, 103, kAck);
+  EXPECT_EQ(violations, ViolationCounts{});
+  send_from_port(5002, 104, kSyn);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
+TEST_F(BindingCheckerTest, AnsweredDnsTupleIsFreeEarlyOnlyForItsOwnVm) {
+  send_from_port(5000, 100, 0, FlowTag::kOpening);
+  send_from_port(5001, 600, 0, FlowTag::kOpening);
+  EXPECT_EQ(violations, ViolationCounts{});
+  send_from_port(5002, 1099, 0, FlowTag::kOpening | FlowTag::kIgnore);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+  send_from_port(5003, 3000, 0, FlowTag::kOpening);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 2});
+  send_from_port(5003, 7999, 0, FlowTag::kOpening, /*vm=*/1);
+  EXPECT_EQ(violations, (ViolationCounts{.double_bound = 2, .early_reuse = 1}));
+}
+
+TEST(TupleTableTest, RemovesExactlyTheExpiredEntries) {
+  TupleTable<Binding> table(1000);
   Random random(1);
   std::map<std::uint64_t, Tick> expiry_by_key;
   for (Tick tick = 1; tick < 50; ++tick) {
     while (table.get_size() < 900) {
       const std::uint64_t key = random();
-      table.insert_binding(key)->expiry_tick = expiry_by_key[key] = tick + random.draw_below(5);
+      table.insert_entry(key)->expiry_tick = expiry_by_key[key] = tick + random.draw_below(5);
     }
     table.remove_expired(tick + 1, 2 * table.get_capacity());
     for (const auto& [key, expiry_tick] : expiry_by_key) {
-      ASSERT_EQ(table.find_binding(key) != nullptr, expiry_tick > tick);
+      ASSERT_EQ(table.find_entry(key) != nullptr, expiry_tick > tick);
     }
   }
 }

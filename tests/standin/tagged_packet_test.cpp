@@ -8,13 +8,16 @@ namespace blocknat::sim {
 namespace {
 
 std::vector<std::uint8_t> make_random_packet(Protocol protocol, Random& random) {
-  const Packet packet{.protocol = protocol,
-                      .tcp_flags = random.draw_bool(0.5) ? kSyn : kAck,
-                      .source = {Ipv4Address(random()), static_cast<std::uint16_t>(random())},
-                      .destination = {Ipv4Address(random()), 443},
-                      .sequence = static_cast<std::uint32_t>(random()),
-                      .payload_size = static_cast<std::uint32_t>(random.draw_below(1300)),
-                      .tag = {.vm = static_cast<std::uint32_t>(random())}};
+  const Packet packet{
+      .protocol = protocol,
+      .tcp_flags = random.draw_bool(0.5) ? kSyn : kAck,
+      .has_timestamps = random.draw_bool(0.5),
+      .source = {Ipv4Address(random()), static_cast<std::uint16_t>(random())},
+      .destination = {Ipv4Address(random()),
+                      static_cast<std::uint16_t>(protocol == Protocol::Dns ? 53 : 443)},
+      .sequence = static_cast<std::uint32_t>(random()),
+      .payload_size = static_cast<std::uint32_t>(random.draw_below(1300)),
+      .tag = {.vm = static_cast<std::uint32_t>(random())}};
   std::vector<std::uint8_t> bytes(get_encoded_size(packet));
   encode_packet(packet, bytes.data());
   return bytes;
@@ -32,7 +35,7 @@ std::uint32_t add_ones_complement(std::span<const std::uint8_t> bytes, std::uint
 TEST(TaggedPacketTest, ChecksumsMatchTheReferenceAlgorithm) {
   Random random(1);
   for (int index = 0; index < 3000; ++index) {
-    const auto protocol = static_cast<Protocol>(index % 3);
+    const auto protocol = static_cast<Protocol>(index % 4);
     const std::vector<std::uint8_t> storage = make_random_packet(protocol, random);
     const std::span bytes(storage);
     const std::uint32_t pseudo_header_sum =
@@ -46,7 +49,7 @@ TEST(TaggedPacketTest, ChecksumsMatchTheReferenceAlgorithm) {
 
 TEST(TaggedPacketTest, DetectsEveryFlippedBitAndEveryTruncation) {
   Random random(1);
-  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp, Protocol::Icmp}) {
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp, Protocol::Icmp, Protocol::Dns}) {
     std::vector<std::uint8_t> bytes = make_random_packet(protocol, random);
     Packet packet;
     decode_packet(bytes, packet);

@@ -30,6 +30,19 @@ TEST(TrafficTest, EveryKindOfConnectionPassesThroughACorrectNat) {
   }
 }
 
+TEST(TrafficTest, DnsQueriesGoToPort53AndAreAnswered) {
+  TestNetwork network(make_traffic("protocol: dns, destinations: {count: 100000}"));
+  std::uint64_t query_count = 0;
+  network.outbound_filter = [&](Packet& packet) {
+    query_count += packet.destination.port == 53 ? 1 : 0;
+    return true;
+  };
+  const TrafficStatistics& statistics = network.run_scenario();
+  EXPECT_GT(query_count, 900);
+  EXPECT_EQ(statistics.classes[0].counts.established, query_count);
+  EXPECT_THAT(statistics.violations.examples, testing::IsEmpty());
+}
+
 TEST(TrafficTest, ShortTcpConnectionHasSevenPackets) {
   TestNetwork network(make_traffic("stop: 9s"));
   const TrafficStatistics& statistics = network.run_scenario();

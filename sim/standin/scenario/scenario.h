@@ -11,7 +11,8 @@
 // The contents of a scenario file. docs/scenarios.md describes each key.
 namespace blocknat::sim {
 
-enum class Protocol : std::uint8_t { Tcp, Udp, Icmp };
+/// Dns is UDP to port 53, with a DNS header.
+enum class Protocol : std::uint8_t { Tcp, Udp, Icmp, Dns };
 enum class CloseMode : std::uint8_t { Fin, ServerFin, Reset, Abandon };
 
 inline constexpr std::uint32_t kMaxDestinationCount = 1 << 22;
@@ -63,6 +64,10 @@ struct TrafficClass {
   std::uint32_t request_bytes = 64;
   std::uint32_t reply_bytes = 64;
   CloseMode close_mode = CloseMode::Fin;
+  /// The VMs' net.ipv4.tcp_timestamps.
+  bool has_timestamps = true;
+  /// The servers' net.ipv4.tcp_rfc1337: a reset does not end TIME_WAIT.
+  bool protects_time_wait = false;
   Duration reply_delay{};
   double unanswered_fraction = 0;
   double late_reply_fraction = 0;

@@ -148,7 +148,7 @@ void decode_endpoints(const ConfigNode& node, const Scenario& scenario, TrafficC
 
 void decode_exchange(const ConfigNode& node, TrafficClass& result) {
   if (const ConfigNode* protocol = node.find("protocol")) {
-    result.protocol = static_cast<Protocol>(protocol->as_choice({"tcp", "udp", "icmp"}));
+    result.protocol = static_cast<Protocol>(protocol->as_choice({"tcp", "udp", "icmp", "dns"}));
   }
   const bool is_tcp = result.protocol == Protocol::Tcp;
   const std::uint32_t max_bytes = is_tcp ? kMaxTcpPayloadBytes : kMaxDatagramPayloadBytes;
@@ -162,6 +162,15 @@ void decode_exchange(const ConfigNode& node, TrafficClass& result) {
       close->throw_error("must be abandon unless protocol is tcp");
     }
   }
+  for (const auto& [key, value] : {std::pair("tcp_timestamps", &result.has_timestamps),
+                                   std::pair("tcp_rfc1337", &result.protects_time_wait)}) {
+    if (const ConfigNode* option = node.find(key)) {
+      if (!is_tcp) {
+        option->throw_error("requires protocol tcp");
+      }
+      *value = option->as_bool();
+    }
+  }
   result.reply_delay = read_duration(node, "reply_delay").value_or(0s);
   result.unanswered_fraction = read_number(node, "unanswered_fraction", 1).value_or(0);
   if (const ConfigNode* late_reply = node.find("late_reply")) {
@@ -173,6 +182,9 @@ void decode_exchange(const ConfigNode& node, TrafficClass& result) {
 
 void decode_timing(const ConfigNode& node, TrafficClass& result) {
   if (const ConfigNode* lifetime = node.find("lifetime")) {
+    if (result.protocol == Protocol::Dns) {
+      lifetime->throw_error("cannot be used with protocol dns");
+    }
     lifetime->check_keys({"median", "p99"});
     const Duration median = decode_duration(lifetime->at("median"), 1ms);
     result.lifetime = {median, read_duration(*lifetime, "p99", median).value_or(median)};
@@ -188,9 +200,26 @@ void decode_timing(const ConfigNode& node, TrafficClass& result) {
 }
 
 TrafficClass decode_class(const ConfigNode& node, const Scenario& scenario) {
-  node.check_keys({"name", "tenants", "vms", "protocol", "rate", "source_skew", "destinations",
-                   "lifetime", "exchange_interval", "request_bytes", "reply_bytes", "close",
-                   "reply_delay", "unanswered_fraction", "late_reply", "start", "stop", "burst"});
+  node.check_keys({"name",
+                   "tenants",
+                   "vms",
+                   "protocol",
+                   "rate",
+                   "source_skew",
+                   "destinations",
+                   "lifetime",
+                   "exchange_interval",
+                   "request_bytes",
+                   "reply_bytes",
+                   "close",
+                   "reply_delay",
+                   "unanswered_fraction",
+                   "late_reply",
+                   "start",
+                   "stop",
+                   "burst",
+                   "tcp_timestamps",
+                   "tcp_rfc1337"});
   TrafficClass result{.name = decode_unique_name(scenario.classes, node.at("name"))};
   result.rate = node.at("rate").as_double(0, kMaxRate);
   decode_endpoints(node, scenario, result);

@@ -48,7 +48,7 @@ ArrivalBatch ArrivalProcess::take_arrivals(Duration current_time) {
     schedule_next_arrival();
   }
   const std::uint32_t rank_mask =
-      (class_.protocol == Protocol::Icmp ? kServerAddressCount : kMaxDestinationCount) - 1;
+      (has_fixed_server_port(class_.protocol) ? kServerAddressCount : kMaxDestinationCount) - 1;
   for (Arrival& arrival : batch) {
     arrival.vm = first_vm_ + vm_sampler_.draw_index(endpoint_random_);
     arrival.server_rank = server_sampler_.draw_index(endpoint_random_) & rank_mask;

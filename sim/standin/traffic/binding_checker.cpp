@@ -5,26 +5,20 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "sim/standin/scenario/sampling.h"
-#include "sim/standin/traffic/address_plan.h"
+#include "sim/standin/traffic/tcp_clocks.h"
 
 namespace blocknat::sim {
 namespace {
 
-constexpr Tick kTimeWaitTicks = 60'000;
 /// The longest interval between two SYNs of one connection.
 constexpr Tick kMaxSynInterval = 4000;
-/// The time in which the whole table is swept once.
-constexpr Tick kSweepPeriod = 10'000;
+/// A VM may reuse its tuple this long after the answer to its DNS query.
+constexpr Tick kAnsweredQueryHold = 500;
 
-std::uint64_t make_binding_key(const Packet& packet) {
-  return std::uint64_t{pack_public_endpoint(packet.source)} << 32 |
-         find_server_rank(packet.destination, packet.protocol).value_or(0) << 2 |
-         (static_cast<std::uint64_t>(packet.protocol) + 1);
-}
-
-std::array<Tick, 3> list_idle_timeouts(const proto::Gateway& gateway) {
+std::array<Tick, 4> list_idle_timeouts(const proto::Gateway& gateway) {
   return {to_ticks(gateway.tcp_established_timeout_ms() * 1ms),
-          to_ticks(gateway.udp_timeout_ms() * 1ms), to_ticks(gateway.icmp_timeout_ms() * 1ms)};
+          to_ticks(gateway.udp_timeout_ms() * 1ms), to_ticks(gateway.icmp_timeout_ms() * 1ms),
+          to_ticks(gateway.udp_timeout_ms() * 1ms)};
 }
 
 int compute_block_shift(const Scenario& scenario) {
@@ -35,15 +29,19 @@ int compute_block_shift(const Scenario& scenario) {
   return std::countr_zero(block_sizes);
 }
 
-bool is_closed(const Binding& binding) {
-  return binding.state == BindingState::Closed || binding.state == BindingState::TimeWait;
+std::uint8_t hash_timestamp_shift(const Packet& packet) {
+  if (!packet.has_timestamps) {
+    return 0;
+  }
+  const SocketKey key{packet.tag.vm, *find_server_rank(packet.destination, packet.protocol),
+                      packet.tag.private_port};
+  return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
-/// RFC 1122 4.2.2.13: TIME_WAIT accepts a SYN only above the old connection's sequence numbers.
-bool conflicts_with_time_wait(const Binding& binding, const Packet& packet, Tick current_tick) {
-  return binding.state == BindingState::TimeWait &&
-         current_tick < binding.send_tick + kTimeWaitTicks &&
-         static_cast<std::int32_t>(packet.sequence - binding.fin_sequence) <= 0;
+/// Returns true if `packet` closes an earlier flow of the VM that has since reused the tuple.
+bool is_overtaken_close(const Binding& binding, const Packet& packet) {
+  return binding.vm == packet.tag.vm && (packet.tag.flags & FlowTag::kClosing) != 0 &&
+         packet.tag.observation <= binding.send_tick;
 }
 
 }  // namespace
@@ -57,8 +55,6 @@ double estimate_binding_count(const Plan& plan) {
         (gateway.reuse_delay_ms() + kSweepPeriod) * 1ms + traffic_class.reply_delay;
     if (traffic_class.close_mode == CloseMode::Abandon) {
       retention += list_idle_timeouts(gateway)[static_cast<int>(traffic_class.protocol)] * 1ms;
-    } else if (traffic_class.close_mode == CloseMode::ServerFin) {
-      retention = std::max<Duration>(retention, (kTimeWaitTicks + kSweepPeriod) * 1ms);
     }
     const double lifetime =
         LifetimeDistribution(traffic_class).compute_truncated_mean(plan.get_end_time()) +
@@ -86,7 +82,7 @@ BindingChecker::BindingChecker(const Plan& plan, std::size_t capacity, Tick cloc
 }
 
 void BindingChecker::prefetch_binding(const Packet& packet) const {
-  bindings_.prefetch_binding(make_binding_key(packet));
+  bindings_.prefetch_entry(make_tuple_key(packet));
   if (packet.tag.vm < plan_.vms.size()) {
     __builtin_prefetch(&plan_.vms[packet.tag.vm]);
   }
@@ -109,7 +105,7 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
     });
     return false;
   }
-  Binding* binding = bindings_.insert_binding(make_binding_key(packet));
+  Binding* binding = bindings_.insert_entry(make_tuple_key(packet));
   if (binding == nullptr) {
     ++statistics_.events.table_overflows;
     return true;
@@ -121,7 +117,8 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
     Binding successor{
         .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
     update_binding(successor, packet);
-    if (successor.expiry_tick <= current_tick + clock_tolerance_) {
+    if (successor.expiry_tick <= current_tick + clock_tolerance_ ||
+        (!is_new && !is_same_socket && is_overtaken_close(*binding, packet))) {
       ++statistics_.events.expired_packets;
       return true;
     }
@@ -129,12 +126,11 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
       check_takeover(*binding, packet, current_tick);
     }
     check_block_use(packet, current_tick);
-    if (conflicts_with_time_wait(*binding, packet, current_tick)) {
-      ++statistics_.events.time_wait_conflicts;
+    *binding = successor;
+  } else if (binding->serial == tag.serial && binding->state != BindingState::Closed) {
+    if (!check_segment_numbers(*binding, packet, current_tick)) {
       return false;
     }
-    *binding = successor;
-  } else if (binding->serial == tag.serial && !is_closed(*binding)) {
     update_binding(*binding, packet);
   }
   return true;
@@ -150,7 +146,8 @@ bool BindingChecker::has_valid_endpoints(const Packet& packet) const {
 bool BindingChecker::has_valid_tag(const Packet& packet, Tick current_tick) const {
   const FlowTag& tag = packet.tag;
   return tag.vm < plan_.vms.size() && (tag.flags & FlowTag::kInbound) == 0 &&
-         (tag.class_index < plan_.scenario.classes.size() || tag.class_index == kProbeClassIndex) &&
+         (tag.class_index < plan_.scenario.classes.size() ||
+          (tag.class_index == kProbeClassIndex && packet.protocol == Protocol::Udp)) &&
          plan_.has_owned_address(plan_.vms[tag.vm].gateway,
                                  get_public_address_index(packet.source.address),
                                  current_tick + clock_tolerance_);
@@ -170,9 +167,12 @@ void BindingChecker::check_takeover(const Binding& previous, const Packet& packe
       plan_.is_flow_exempt(previous.vm, get_public_address_index(packet.source.address),
                            previous.send_tick, latest_tick);
   // S10: an aborted UDP or ICMP flow is held for the rest of its timeout as well.
-  const Tick end_tick = is_closed(previous) || (may_be_aborted && packet.protocol == Protocol::Tcp)
-                            ? previous.send_tick
-                            : previous.earliest_end_tick;
+  Tick end_tick = may_be_aborted && packet.protocol == Protocol::Tcp
+                      ? previous.send_tick
+                      : get_earliest_end_tick(previous);
+  if (previous.state == BindingState::Answered && previous.vm == packet.tag.vm) {
+    end_tick = std::min(end_tick, previous.answer_tick + kAnsweredQueryHold);
+  }
   const auto describe = [&] {
     return fmt::format(
         "{}, sent from host={} at {} ms, took the tuple of host={} vm={} port={} serial={} "
@@ -187,6 +187,23 @@ void BindingChecker::check_takeover(const Binding& previous, const Packet& packe
              latest_tick < end_tick + get_timeouts(previous.vm).reuse_delay) {
     statistics_.violations.add_violation(&ViolationCounts::early_reuse, current_tick, describe);
   }
+}
+
+/// Returns false if a server's TCP would discard `segment`, which belongs to the flow of `binding`.
+bool BindingChecker::check_segment_numbers(const Binding& binding, const Packet& segment,
+                                           Tick current_tick) {
+  // The NAT may take each SYN for a new flow, and choose new offsets.
+  if (segment.protocol != Protocol::Tcp || (segment.tag.flags & FlowTag::kOpening) != 0 ||
+      (is_in_window(segment.sequence, binding.sequence) &&
+       hash_timestamp_shift(segment) == binding.timestamp_shift_hash)) {
+    return true;
+  }
+  statistics_.violations.add_violation(&ViolationCounts::corrupt_packets, current_tick, [&] {
+    return fmt::format(
+        "{} with sequence={} timestamp={} is not shifted like its predecessor with sequence={}",
+        describe_packet(segment), segment.sequence, segment.timestamp, binding.sequence);
+  });
+  return false;
 }
 
 std::size_t BindingChecker::get_block_index(const Packet& packet) const {
@@ -211,30 +228,35 @@ void BindingChecker::check_block_use(const Packet& packet, Tick current_tick) {
 void BindingChecker::update_binding(Binding& binding, const Packet& packet) const {
   const FlowTag& tag = packet.tag;
   const Tick hold = get_timeouts(binding.vm).reuse_delay + 1;
+  const bool is_opening = (tag.flags & FlowTag::kOpening) != 0;
+  if (is_opening && binding.state == BindingState::Established &&
+      packet.protocol == Protocol::Tcp) {
+    return;  // A later segment has overtaken this one.
+  }
   binding.send_tick = std::max(binding.send_tick, tag.observation);
-  if ((packet.tcp_flags & (kFin | kRst)) != 0) {
-    const bool has_server_closed = (tag.flags & FlowTag::kServerClose) != 0;
-    binding.state = has_server_closed ? BindingState::TimeWait : BindingState::Closed;
-    binding.fin_sequence = packet.sequence;
-    binding.expiry_tick =
-        binding.send_tick + std::max(hold, has_server_closed ? kTimeWaitTicks : 0);
+  if ((packet.tcp_flags & (kFin | kRst)) != 0 || (tag.flags & FlowTag::kClosing) != 0) {
+    binding.state = is_opening ? BindingState::Retrying : BindingState::Closed;
+    binding.expiry_tick = binding.send_tick + hold;
     return;
   }
-  if ((tag.flags & FlowTag::kOpening) == 0) {
+  if (!is_opening) {
     binding.state = BindingState::Established;
+  } else if (binding.state == BindingState::Retrying) {
+    binding.state = BindingState::Opening;
+  }
+  if (packet.protocol == Protocol::Tcp) {
+    binding.sequence = packet.sequence;
+    binding.timestamp_shift_hash = hash_timestamp_shift(packet);
+  } else if (packet.protocol == Protocol::Dns && (tag.flags & FlowTag::kIgnore) == 0) {
+    binding.state = BindingState::Answered;
+    binding.answer_tick =
+        binding.send_tick + to_ticks(plan_.scenario.classes[tag.class_index].reply_delay);
   }
   const Tick idle_end_tick = binding.send_tick + get_idle_timeout(binding, packet.protocol);
   // The closing packet may pass the NAT and then be lost, so the server cannot wait to see it.
-  binding.earliest_end_tick = (tag.flags & FlowTag::kWillClose) != 0
-                                  ? std::clamp(tag.close_tick, binding.send_tick, idle_end_tick)
-                                  : idle_end_tick;
-  binding.expiry_tick = binding.earliest_end_tick + hold;
-}
-
-void BindingChecker::remove_expired(Tick current_tick) {
-  // After a stall, the sweep resumes at its usual pace instead of causing another stall.
-  const Tick elapsed = std::min<Tick>(current_tick - std::exchange(sweep_tick_, current_tick), 4);
-  bindings_.remove_expired(current_tick, elapsed * (bindings_.get_capacity() / kSweepPeriod + 1));
+  binding.expiry_tick = hold + ((tag.flags & FlowTag::kWillClose) != 0
+                                    ? std::clamp(tag.close_tick, binding.send_tick, idle_end_tick)
+                                    : idle_end_tick);
 }
 
 }  // namespace blocknat::sim

@@ -8,14 +8,17 @@ namespace {
 
 constexpr std::size_t kRecentReplyCount = 64;
 
-/// Servers keep no sequence state: a reply starts at the number that the request acknowledges.
-Packet make_reply(const Packet& packet) {
+/// Outside TIME_WAIT, servers keep no state: a reply starts at the number that the request
+/// acknowledges.
+Packet make_reply(const Packet& packet, Tick current_tick) {
   Packet reply = packet;
   std::swap(reply.source, reply.destination);
   reply.tcp_flags = kAck;
   reply.sequence = packet.acknowledgment;
   reply.acknowledgment =
       packet.sequence + packet.payload_size + ((packet.tcp_flags & (kSyn | kFin)) != 0 ? 1 : 0);
+  reply.echoed_timestamp = packet.timestamp;
+  reply.timestamp = mix_bits(make_tuple_key(packet)) + current_tick;
   reply.payload_size = 0;
   reply.tag.observation = pack_public_endpoint(packet.source);
   reply.tag.flags |= FlowTag::kInbound;
@@ -33,6 +36,7 @@ InternetServers::InternetServers(const Plan& plan, const Options& options, Packe
                static_cast<std::size_t>(2 * estimate_binding_count(plan) / options.worker_count) +
                    (1 << 16),
                options.clock_tolerance, statistics),
+      time_waits_(plan, options.worker_count, statistics.events),
       random_(options.seed),
       unsolicited_rate_(plan.scenario.unsolicited_rate / options.worker_count) {
   schedule_unsolicited_packet();
@@ -42,6 +46,7 @@ void InternetServers::handle_packets(std::span<const Packet> packets, Duration c
   const Tick current_tick = to_ticks(current_time);
   for (const Packet& packet : packets) {
     checker_.prefetch_binding(packet);
+    time_waits_.prefetch_socket(packet);
     if ((packet.tag.flags & FlowTag::kOpening) != 0 && current_time >= plan_.scenario.warmup) {
       statistics_.outbound_delay_ms.record_value(current_tick -
                                                  std::min(packet.tag.observation, current_tick));
@@ -50,22 +55,40 @@ void InternetServers::handle_packets(std::span<const Packet> packets, Duration c
   for (const Packet& packet : packets) {
     if (checker_.check_packet(packet, current_tick) && (packet.tag.flags & FlowTag::kIgnore) == 0) {
       answer_packet(packet, current_time);
+    } else if (packet.kind == PacketKind::Rejection && (packet.tcp_flags & kRst) != 0) {
+      time_waits_.handle_reset(packet, current_tick);
     }
   }
 }
 
 void InternetServers::answer_packet(const Packet& packet, Duration current_time) {
   const bool closes_first = (packet.tag.flags & FlowTag::kServerClose) != 0;
-  Packet reply = make_reply(packet);
+  const Tick current_tick = to_ticks(current_time);
+  Packet reply = make_reply(packet, current_tick);
   if (packet.protocol != Protocol::Tcp || (packet.tcp_flags & kPsh) != 0) {
     reply.tcp_flags |= kPsh | (closes_first ? kFin : 0);
     answer_request(reply, current_time);
   } else if ((packet.tcp_flags & kSyn) != 0) {
-    reply.tcp_flags |= kSyn;
-    reply.sequence = mix_bits(std::uint64_t{packet.tag.vm} << 32 | packet.tag.serial);
-    sink_.send_packet(reply);
+    answer_syn(packet, reply, current_tick);
+  } else if ((packet.tcp_flags & kRst) != 0) {
+    time_waits_.handle_reset(packet, current_tick);
   } else if ((packet.tcp_flags & kFin) != 0) {
-    reply.tcp_flags |= closes_first ? 0 : kFin;
+    if (closes_first) {
+      time_waits_.enter_time_wait(packet, current_tick);
+    } else {
+      reply.tcp_flags |= kFin;
+    }
+    sink_.send_packet(reply);
+  }
+}
+
+void InternetServers::answer_syn(const Packet& syn, Packet& reply, Tick current_tick) {
+  const TimeWaitTable::Verdict verdict = time_waits_.handle_syn(syn, current_tick, reply);
+  if (verdict == TimeWaitTable::Verdict::Accept) {
+    reply.tcp_flags |= kSyn;
+    reply.sequence = mix_bits(std::uint64_t{syn.tag.vm} << 32 | syn.tag.serial);
+  }
+  if (verdict != TimeWaitTable::Verdict::Drop) {
     sink_.send_packet(reply);
   }
 }
@@ -102,6 +125,7 @@ void InternetServers::remember_tuple(const Packet& reply) {
 
 void InternetServers::advance_time(Duration current_time) {
   checker_.remove_expired(to_ticks(current_time));
+  time_waits_.remove_expired(to_ticks(current_time));
   for (; !delayed_replies_.empty() && delayed_replies_.top().send_time <= current_time;
        delayed_replies_.pop()) {
     sink_.send_message(delayed_replies_.top().reply);
@@ -127,7 +151,7 @@ Packet InternetServers::make_unsolicited_packet() {
   Packet packet;
   if (!recent_replies_.empty() && random_.draw_bool(0.5)) {
     packet = recent_replies_[random_.draw_below(recent_replies_.size())];
-    if (packet.protocol == Protocol::Icmp || random_.draw_bool(0.5)) {
+    if (has_fixed_server_port(packet.protocol) || random_.draw_bool(0.5)) {
       packet.source.address = kUnsolicitedSource.address;
     } else {
       packet.source.port = kUnsolicitedSource.port;

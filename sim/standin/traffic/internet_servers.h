@@ -7,6 +7,7 @@
 
 #include "base/random.h"
 #include "sim/standin/traffic/binding_checker.h"
+#include "sim/standin/traffic/time_wait_table.h"
 
 namespace blocknat::sim {
 
@@ -38,6 +39,7 @@ class InternetServers {
   };
 
   void answer_packet(const Packet& packet, Duration current_time);
+  void answer_syn(const Packet& syn, Packet& reply, Tick current_tick);
   void answer_request(Packet& reply, Duration current_time);
   void remember_tuple(const Packet& reply);
   void schedule_unsolicited_packet();
@@ -47,6 +49,7 @@ class InternetServers {
   PacketSink& sink_;
   TrafficStatistics& statistics_;
   BindingChecker checker_;
+  TimeWaitTable time_waits_;
   Random random_;
   std::priority_queue<DelayedReply, std::vector<DelayedReply>, std::greater<>> delayed_replies_;
   /// Recent replies, whose destinations are ports in use.

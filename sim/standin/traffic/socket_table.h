@@ -40,6 +40,8 @@ struct alignas(64) Socket {
   /// Sequence numbers at the start of the current exchange.
   std::uint32_t send_sequence;
   std::uint32_t receive_sequence;
+  /// The server's latest timestamp, which the VM echoes.
+  std::uint32_t recent_timestamp;
   /// As packed by pack_public_endpoint; 0 before the first reply.
   std::uint32_t public_endpoint;
   /// The next retransmission, exchange or close.
@@ -52,10 +54,10 @@ struct alignas(64) Socket {
   std::uint8_t class_index;
   std::uint8_t retransmission_count;
   SocketState state;
-  bool is_ignored;
-  bool has_late_reply;
-  bool has_response;
-  bool requests_server_close;
+  bool is_ignored : 1;
+  bool has_late_reply : 1;
+  bool has_response : 1;
+  bool requests_server_close : 1;
 };
 static_assert(sizeof(Socket) == 64);
 

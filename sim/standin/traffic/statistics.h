@@ -100,8 +100,10 @@ struct EventCounts {
   std::uint64_t unsolicited_sent = 0;
   /// Resets and ICMP errors that the NAT sent to servers.
   std::uint64_t server_rejections = 0;
+  /// SYNs that a server's socket in TIME_WAIT rejected, and those that it accepted.
   std::uint64_t time_wait_conflicts = 0;
-  /// Packets that reached a server after the end of their flow and its reuse delay.
+  std::uint64_t time_wait_reuses = 0;
+  /// Packets that reached a server too late to take over their tuple.
   std::uint64_t expired_packets = 0;
   /// Inbound packets that the router dropped because no border was up.
   std::uint64_t unroutable_packets = 0;
@@ -111,7 +113,8 @@ struct EventCounts {
 BOOST_DESCRIBE_STRUCT(EventCounts, (),
                       (vm_packets, probe_replies, probe_replies_lost, retransmissions,
                        stale_replies, late_replies_sent, unsolicited_sent, server_rejections,
-                       time_wait_conflicts, expired_packets, unroutable_packets, table_overflows))
+                       time_wait_conflicts, time_wait_reuses, expired_packets, unroutable_packets,
+                       table_overflows))
 
 /// Packets that the router exchanged with one border.
 struct BorderCounts {

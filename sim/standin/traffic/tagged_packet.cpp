@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/hash.h"
+#include "sim/standin/traffic/address_plan.h"
 
 namespace blocknat::sim {
 namespace {
@@ -22,7 +23,14 @@ constexpr std::size_t kMssOptionSize = 4;
 /// Kind 253, the option's length, and the experiment identifier "bn".
 constexpr std::uint32_t kTagOptionHeader = 253U << 24 | kTagOptionSize << 16 | 0x626e;
 constexpr std::uint32_t kMssOption = 0x0204'0000 | 1460;
-constexpr std::array<std::uint8_t, 3> kProtocolNumbers{6, 17, 1};
+constexpr std::size_t kTimestampOptionSize = 12;
+/// The timestamp option's kind and length, after two NOPs or, in a SYN, after "SACK permitted".
+constexpr std::uint32_t kTimestampOptionHeader = 0x0101'080a;
+constexpr std::uint32_t kSynTimestampOptionHeader = 0x0402'080a;
+constexpr std::size_t kDnsHeaderSize = 12;
+constexpr std::uint32_t kDnsQueryFlags = 0x0100;
+constexpr std::uint32_t kDnsResponseFlags = 0x8180;
+constexpr std::array<std::uint8_t, 4> kProtocolNumbers{6, 17, 1, 17};
 constexpr std::uint8_t kEchoReply = 0;
 constexpr std::uint8_t kUnreachable = 3;
 constexpr std::uint8_t kEchoRequest = 8;
@@ -45,6 +53,10 @@ constexpr Filler kFiller = [] {
   }
   return filler;
 }();
+
+bool is_udp(Protocol protocol) {
+  return protocol == Protocol::Udp || protocol == Protocol::Dns;
+}
 
 /// Sums native-order words (RFC 1071 section 2B).
 inline std::uint64_t sum_words(const std::uint8_t* bytes, std::size_t size) {
@@ -107,6 +119,26 @@ class WordWriter {
   std::uint64_t sum_ = 0;
 };
 
+/// Returns the offset of the tag in the transport bytes of a UDP, ICMP or DNS packet.
+std::size_t get_tag_offset(Protocol protocol) {
+  return kDatagramHeaderSize + (protocol == Protocol::Dns ? kDnsHeaderSize : 0);
+}
+
+/// Writes the options in Linux's order, and then the tag.
+void encode_tcp_options(const Packet& packet, WordWriter& writer) {
+  const bool is_syn = (packet.tcp_flags & kSyn) != 0;
+  if (is_syn) {
+    writer.write_big_endian(kMssOption);
+  }
+  if (packet.has_timestamps) {
+    writer.write_big_endian(is_syn ? kSynTimestampOptionHeader : kTimestampOptionHeader);
+    writer.write_big_endian(packet.timestamp);
+    writer.write_big_endian(packet.echoed_timestamp);
+  }
+  writer.write_big_endian(kTagOptionHeader);
+  writer.write_tag(packet.tag);
+}
+
 void encode_transport(const Packet& packet, std::uint8_t* output, std::size_t size) {
   WordWriter writer(output);
   const std::uint32_t ports = std::uint32_t{packet.source.port} << 16 | packet.destination.port;
@@ -117,27 +149,28 @@ void encode_transport(const Packet& packet, std::uint8_t* output, std::size_t si
     writer.write_big_endian((size - packet.payload_size) / 4 << 28 | packet.tcp_flags << 16 |
                             0xffff);
     writer.write_big_endian(0);
-    writer.write_big_endian(kTagOptionHeader);
-    writer.write_tag(packet.tag);
-    if ((packet.tcp_flags & kSyn) != 0) {
-      writer.write_big_endian(kMssOption);
-    }
+    encode_tcp_options(packet, writer);
     writer.write_filler(packet.payload_size);
   } else {
-    const bool is_udp = packet.protocol == Protocol::Udp;
     const bool is_inbound = (packet.tag.flags & FlowTag::kInbound) != 0;
     const std::uint32_t identifier = is_inbound ? packet.destination.port : packet.source.port;
-    writer.write_big_endian(is_udp ? ports : (is_inbound ? kEchoReply : kEchoRequest) << 24);
-    writer.write_big_endian((is_udp ? size : identifier) << 16);
+    writer.write_big_endian(
+        is_udp(packet.protocol) ? ports : (is_inbound ? kEchoReply : kEchoRequest) << 24);
+    writer.write_big_endian((is_udp(packet.protocol) ? size : identifier) << 16);
+    if (packet.protocol == Protocol::Dns) {
+      writer.write_big_endian(packet.tag.serial << 16 |
+                              (is_inbound ? kDnsResponseFlags : kDnsQueryFlags));
+      writer.write_big_endian(is_inbound ? 0x1'0001 : 0x1'0000);  // Question and answer counts.
+      writer.write_big_endian(0);
+    }
     writer.write_tag(packet.tag);
-    writer.write_filler(size - kDatagramHeaderSize - sizeof(FlowTag));
+    writer.write_filler(size - get_tag_offset(packet.protocol) - sizeof(FlowTag));
   }
-  constexpr std::array<std::size_t, 3> kChecksumOffsets{16, 6, 2};
+  constexpr std::array<std::size_t, 4> kChecksumOffsets{16, 6, 2, 6};
   const std::uint16_t checksum =
       finish_checksum(writer.get_sum() + sum_pseudo_header(packet, size));
-  boost::endian::store_little_u16(
-      output + kChecksumOffsets[static_cast<int>(packet.protocol)],
-      checksum == 0 && packet.protocol == Protocol::Udp ? 0xffff : checksum);
+  boost::endian::store_little_u16(output + kChecksumOffsets[static_cast<int>(packet.protocol)],
+                                  checksum == 0 && is_udp(packet.protocol) ? 0xffff : checksum);
 }
 
 /// Decodes the addresses and ports of a packet with at least 8 transport bytes.
@@ -160,6 +193,10 @@ bool decode_endpoints(std::span<const std::uint8_t> bytes, Packet& packet) {
   } else {
     packet.source.port = load_big_u16(transport);
     packet.destination.port = load_big_u16(transport + 2);
+  }
+  if (packet.protocol == Protocol::Udp &&
+      (packet.source.port == kDnsPort || packet.destination.port == kDnsPort)) {
+    packet.protocol = Protocol::Dns;
   }
   return true;
 }
@@ -188,22 +225,31 @@ PacketKind decode_tcp(std::span<const std::uint8_t> transport, Packet& packet) {
   packet.acknowledgment = load_big_u32(&transport[8]);
   packet.tcp_flags = transport[13];
   packet.payload_size = transport.size() - header_size;
-  if (header_size < kTcpHeaderSize + kTagOptionSize ||
-      load_big_u32(&transport[kTcpHeaderSize]) != kTagOptionHeader) {
+  // A NAT may change the options' values, but not their order.
+  std::size_t offset = kTcpHeaderSize + ((packet.tcp_flags & kSyn) != 0 ? kMssOptionSize : 0);
+  if (header_size >= offset + kTimestampOptionSize &&
+      load_big_u16(&transport[offset + 2]) == (kTimestampOptionHeader & 0xffff)) {
+    packet.has_timestamps = true;
+    packet.timestamp = load_big_u32(&transport[offset + 4]);
+    packet.echoed_timestamp = load_big_u32(&transport[offset + 8]);
+    offset += kTimestampOptionSize;
+  }
+  if (header_size < offset + kTagOptionSize ||
+      load_big_u32(&transport[offset]) != kTagOptionHeader) {
     return (packet.tcp_flags & kRst) != 0 ? PacketKind::Rejection : PacketKind::Corrupt;
   }
-  std::memcpy(&packet.tag, &transport[kTcpHeaderSize + 4], sizeof(FlowTag));
+  std::memcpy(&packet.tag, &transport[offset + 4], sizeof(FlowTag));
   return PacketKind::Tagged;
 }
 
 PacketKind decode_datagram(std::span<const std::uint8_t> transport, Packet& packet) {
-  constexpr std::size_t kHeaderSize = kDatagramHeaderSize + sizeof(FlowTag);
-  if (transport.size() < kHeaderSize || !is_intact(packet, transport, kHeaderSize) ||
-      (packet.protocol == Protocol::Udp && load_big_u16(&transport[4]) != transport.size())) {
+  const std::size_t header_size = get_tag_offset(packet.protocol) + sizeof(FlowTag);
+  if (transport.size() < header_size || !is_intact(packet, transport, header_size) ||
+      (is_udp(packet.protocol) && load_big_u16(&transport[4]) != transport.size())) {
     return PacketKind::Corrupt;
   }
   packet.payload_size = transport.size() - kDatagramHeaderSize;
-  std::memcpy(&packet.tag, &transport[kDatagramHeaderSize], sizeof(FlowTag));
+  std::memcpy(&packet.tag, &transport[get_tag_offset(packet.protocol)], sizeof(FlowTag));
   return PacketKind::Tagged;
 }
 
@@ -221,18 +267,20 @@ PacketKind decode_unreachable(std::span<const std::uint8_t> transport, Packet& p
 std::size_t get_encoded_size(const Packet& packet) {
   if (packet.protocol == Protocol::Tcp) {
     return kIpHeaderSize + kTcpHeaderSize + kTagOptionSize +
-           ((packet.tcp_flags & kSyn) != 0 ? kMssOptionSize : 0) + packet.payload_size;
+           ((packet.tcp_flags & kSyn) != 0 ? kMssOptionSize : 0) +
+           (packet.has_timestamps ? kTimestampOptionSize : 0) + packet.payload_size;
   }
-  return kIpHeaderSize + kDatagramHeaderSize +
-         std::max<std::size_t>(packet.payload_size, sizeof(FlowTag));
+  return kIpHeaderSize + std::max(kDatagramHeaderSize + packet.payload_size,
+                                  get_tag_offset(packet.protocol) + sizeof(FlowTag));
 }
 
 void encode_packet(const Packet& packet, std::uint8_t* output) {
   constexpr std::uint32_t kTimeToLive = 64;
+  constexpr std::uint32_t kDontFragment = 0x4000;
   const std::size_t size = get_encoded_size(packet);
   WordWriter writer(output);
   writer.write_big_endian(0x4500'0000 | size);
-  writer.write_big_endian(0);
+  writer.write_big_endian(packet.protocol == Protocol::Tcp ? kDontFragment : 0);
   writer.write_big_endian(kTimeToLive << 24 | kProtocolNumbers[static_cast<int>(packet.protocol)]
                                                   << 16);
   writer.write_big_endian(packet.source.address.get_value());
@@ -258,7 +306,7 @@ void decode_packet(std::span<const std::uint8_t> bytes, Packet& packet) {
 }
 
 std::string describe_packet(const Packet& packet) {
-  constexpr std::array kNames{"tcp", "udp", "icmp"};
+  constexpr std::array kNames{"tcp", "udp", "icmp", "dns"};
   return fmt::format("{} {} -> {} tcp_flags={:#x} tag={{vm={} port={} serial={} flags={:#x}}}",
                      kNames[static_cast<int>(packet.protocol)], to_string(packet.source),
                      to_string(packet.destination), packet.tcp_flags, packet.tag.vm,

@@ -12,7 +12,8 @@
 // src/packet, so that a defect there cannot hide itself.
 namespace blocknat::sim {
 
-/// Travels in an experimental TCP option (RFC 6994), or at the start of a UDP or ICMP payload.
+/// Travels in an experimental TCP option (RFC 6994), or at the start of a UDP or ICMP payload,
+/// after the DNS header if there is one.
 struct FlowTag {
   /// Sent by the internet side.
   static constexpr std::uint8_t kInbound = 1;
@@ -28,6 +29,8 @@ struct FlowTag {
   static constexpr std::uint8_t kOpening = 32;
   /// The VM will close the TCP connection, at `close_tick` or later.
   static constexpr std::uint8_t kWillClose = 64;
+  /// The VM has sent a FIN or a reset, in this packet or before it.
+  static constexpr std::uint8_t kClosing = 128;
 
   std::uint32_t vm = 0;
   /// Distinguishes successive flows of one VM socket.
@@ -50,8 +53,8 @@ inline constexpr std::uint8_t kRst = 4;
 inline constexpr std::uint8_t kPsh = 8;
 inline constexpr std::uint8_t kAck = 16;
 
-/// Keeps a segment with the tag option within a 1,400-byte packet.
-inline constexpr std::uint32_t kMaxSegmentBytes = 1336;
+/// Keeps a segment with its options within a 1,400-byte packet.
+inline constexpr std::uint32_t kMaxSegmentBytes = 1324;
 
 enum class PacketKind : std::uint8_t {
   Tagged,
@@ -67,11 +70,14 @@ struct Packet {
   PacketKind kind = PacketKind::Tagged;
   Protocol protocol = Protocol::Tcp;
   std::uint8_t tcp_flags = 0;
+  bool has_timestamps = false;
   Endpoint source;
   Endpoint destination;
   std::uint32_t sequence = 0;
   std::uint32_t acknowledgment = 0;
-  /// A UDP or ICMP payload is padded to the size of the tag.
+  std::uint32_t timestamp = 0;
+  std::uint32_t echoed_timestamp = 0;
+  /// A UDP or ICMP payload is padded to hold the tag.
   std::uint32_t payload_size = 0;
   FlowTag tag;
 };

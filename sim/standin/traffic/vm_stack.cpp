@@ -5,6 +5,7 @@
 
 #include "sim/standin/traffic/address_plan.h"
 #include "sim/standin/traffic/socket_states.h"
+#include "sim/standin/traffic/tcp_clocks.h"
 
 namespace blocknat::sim {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 /// is cheaper than visiting it at a retransmission timeout that no longer applies.
 constexpr Tick kEarlyCheckTicks = 6;
 constexpr std::uint16_t kFirstPrivatePort = 1024;
+/// Linux's TCP_TIMEOUT_MIN at HZ=1000.
+constexpr Tick kSynRetryTicks = 2;
 constexpr int kMaxBindAttempts = 4096;
 
 }  // namespace
@@ -62,11 +65,10 @@ void VmStack::open_connections(ArrivalBatch& arrivals) {
 
 void VmStack::open_connection(const SocketKey& key, const Arrival& arrival) {
   Socket& socket = sockets_.get_socket(sockets_.get_slot(key));
-  // Initial sequence numbers follow a 64 ns clock, as in Linux.
   socket = {.key = key,
             .serial = ++last_serial_,
             .start_time = arrival.scheduled_time,
-            .send_sequence = static_cast<std::uint32_t>(current_time_.count() / 64),
+            .send_sequence = get_initial_sequence(key, current_time_),
             .timer_tick = kNever,
             .close_tick = current_tick_ + arrival.lifetime,
             .class_index = arrival.class_index,
@@ -126,6 +128,11 @@ Packet VmStack::make_packet(const Socket& socket, std::uint8_t tcp_flags) const 
   packet.tcp_flags = tcp_flags;
   packet.sequence = socket.send_sequence;
   packet.acknowledgment = socket.receive_sequence;
+  if (socket.key.protocol == Protocol::Tcp && get_class(socket).has_timestamps) {
+    packet.has_timestamps = true;
+    packet.timestamp = get_timestamp(socket.key, current_tick_);
+    packet.echoed_timestamp = socket.recent_timestamp;
+  }
   packet.tag.serial = socket.serial;
   packet.tag.class_index = socket.class_index;
   packet.tag.close_tick = socket.close_tick;
@@ -133,6 +140,8 @@ Packet VmStack::make_packet(const Socket& socket, std::uint8_t tcp_flags) const 
       (get_class(socket).close_mode != CloseMode::Abandon ? FlowTag::kWillClose : 0) |
       (socket.is_ignored ? FlowTag::kIgnore : 0) |
       (socket.requests_server_close ? FlowTag::kServerClose : 0) |
+      ((tcp_flags & (kFin | kRst)) != 0 || socket.state == SocketState::FinWait ? FlowTag::kClosing
+                                                                                : 0) |
       (socket.state == SocketState::Opening ? FlowTag::kOpening : 0);
   return packet;
 }
@@ -219,11 +228,13 @@ void VmStack::handle_packet(const SocketKey& key, const Packet& packet) {
   }
 }
 
-/// A reply to an ended flow is harmless. One to a live flow must reach that flow's socket.
+/// A reply to an ended flow is harmless. One to a live flow must reach that flow's socket. In
+/// LastAck both directions are complete, so the tuple may have passed to the VM's next flow.
 void VmStack::handle_unmatched_reply(SocketKey key, const Packet& packet) {
   key.private_port = packet.tag.private_port;
   const Socket* origin = sockets_.find_socket(key);
-  if (origin != nullptr && origin->serial == packet.tag.serial) {
+  if (origin != nullptr && origin->serial == packet.tag.serial &&
+      origin->state != SocketState::LastAck) {
     statistics_.violations.add_violation(&ViolationCounts::corrupt_packets, current_tick_, [&] {
       return "wrong private port: " + describe_packet(packet);
     });
@@ -235,6 +246,9 @@ void VmStack::handle_unmatched_reply(SocketKey key, const Packet& packet) {
 void VmStack::handle_reply(Socket& socket, const Packet& packet) {
   if (socket.state == SocketState::Opening) {
     handle_first_reply(socket, packet);
+  } else if (packet.protocol == Protocol::Tcp && (packet.tag.flags & FlowTag::kOpening) != 0 &&
+             (packet.tcp_flags & kSyn) == 0) {
+    ++statistics_.events.stale_replies;  // A socket in TIME_WAIT answered an earlier SYN.
   } else if (packet.tag.observation != socket.public_endpoint) {
     break_connection(socket, "the public endpoint changed");
   } else if (packet.protocol == Protocol::Tcp) {
@@ -245,12 +259,21 @@ void VmStack::handle_reply(Socket& socket, const Packet& packet) {
 }
 
 void VmStack::handle_first_reply(Socket& socket, const Packet& packet) {
+  if (packet.protocol == Protocol::Tcp &&
+      (packet.acknowledgment != socket.send_sequence + 1 || !has_valid_echoes(socket, packet))) {
+    reject_handshake_reply(socket, packet);
+    return;
+  }
+  if (packet.protocol == Protocol::Tcp && (packet.tcp_flags & kSyn) == 0) {
+    return;
+  }
   socket.public_endpoint = packet.tag.observation;
   count_outcome(socket, &ConnectionCounts::established);
   if (packet.protocol == Protocol::Tcp) {
     record_latency(socket, &ConnectionStatistics::setup_us, 0s);
     ++socket.send_sequence;
     socket.receive_sequence = packet.sequence + 1;
+    socket.recent_timestamp = packet.timestamp;
     start_exchange(socket);
   } else {
     record_latency(socket, &ConnectionStatistics::setup_us, get_class(socket).reply_delay);
@@ -258,7 +281,44 @@ void VmStack::handle_first_reply(Socket& socket, const Packet& packet) {
   }
 }
 
+/// Returns true if `segment` acknowledges and echoes numbers that `socket` has sent.
+bool VmStack::has_valid_echoes(const Socket& socket, const Packet& segment) const {
+  const Tick start_tick = to_ticks(socket.start_time);
+  return is_in_window(segment.acknowledgment, socket.send_sequence) &&
+         !is_before(socket.send_sequence + get_class(socket).request_bytes,
+                    segment.acknowledgment) &&
+         (!segment.has_timestamps ||
+          segment.echoed_timestamp - get_timestamp(socket.key, start_tick) <=
+              current_tick_ - start_tick);
+}
+
+/// As in Linux's tcp_rcv_synsent_state_process: sends a reset and, after a wrong acknowledgment of
+/// the first SYN, sends the SYN again almost at once.
+void VmStack::reject_handshake_reply(Socket& socket, const Packet& segment) {
+  Packet reset = make_packet(socket, kRst);
+  reset.sequence = segment.acknowledgment;
+  reset.has_timestamps = false;
+  sink_.send_packet(reset);
+  if (socket.retransmission_count == 0 && segment.acknowledgment != socket.send_sequence + 1) {
+    set_deadline(socket, current_tick_ + kSynRetryTicks);
+  }
+}
+
 void VmStack::handle_tcp_segment(Socket& socket, const Packet& packet) {
+  if ((packet.tcp_flags & kSyn) != 0) {
+    return;
+  }
+  if (!has_valid_echoes(socket, packet)) {
+    statistics_.violations.add_violation(&ViolationCounts::corrupt_packets, current_tick_, [&] {
+      return fmt::format("{} has acknowledgment={} echoed_timestamp={}, but the VM is at {} and {}",
+                         describe_packet(packet), packet.acknowledgment, packet.echoed_timestamp,
+                         socket.send_sequence, get_timestamp(socket.key, current_tick_));
+    });
+    return;
+  }
+  if (is_before(socket.recent_timestamp, packet.timestamp)) {
+    socket.recent_timestamp = packet.timestamp;
+  }
   if (socket.state == SocketState::FinWait || socket.state == SocketState::LastAck) {
     if (packet.acknowledgment != socket.send_sequence + 1) {
       return;

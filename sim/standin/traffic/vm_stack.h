@@ -71,6 +71,8 @@ class VmStack {
 
   void handle_reply(Socket& socket, const Packet& packet);
   void handle_first_reply(Socket& socket, const Packet& packet);
+  bool has_valid_echoes(const Socket& socket, const Packet& segment) const;
+  void reject_handshake_reply(Socket& socket, const Packet& segment);
   void handle_tcp_segment(Socket& socket, const Packet& packet);
   void handle_unmatched_reply(SocketKey key, const Packet& packet);
   void finish_exchange(Socket& socket);
