@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "state/features.h"
 #include "state/resources/underlay.h"
 
 namespace blocknat::border {
@@ -72,6 +73,12 @@ void BorderCore::handle_write_completion(bool succeeded, MonotonicTime current_t
 
 void BorderCore::set_uplink_up(bool is_up, MonotonicTime current_time) {
   if (std::exchange(is_uplink_up_, is_up) != is_up) {
+    reconcile(current_time);
+  }
+}
+
+void BorderCore::set_path_condition(BorderCondition condition, MonotonicTime current_time) {
+  if (std::exchange(path_condition_, condition) != condition) {
     reconcile(current_time);
   }
 }
@@ -213,6 +220,9 @@ BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const
   if (!has_controller(current_time) && count_live_peers(current_time) == 0) {
     return BorderCondition::Isolated;
   }
+  if (path_condition_ != BorderCondition::Healthy) {
+    return path_condition_;
+  }
   return current_time < reach_deadline_ ? BorderCondition::Healthy
                                         : BorderCondition::HostsUnreachable;
 }
@@ -268,6 +278,7 @@ void BorderCore::publish_view(MonotonicTime current_time) {
 void BorderCore::send_report(MonotonicTime current_time) {
   const proto::Border* member = get_state().find_member_border(config_.name);
   proto::BorderReport report;
+  *report.mutable_node_version() = make_node_version();
   report.set_boot_id(config_.boot_id);
   report.set_report_sequence(++report_sequence_);
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());

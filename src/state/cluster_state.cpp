@@ -67,6 +67,7 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
   StateChanges& output = changes != nullptr ? *changes : discarded_changes;
   switch (record.record_case()) {
     case proto::LogRecord::kTakeover:
+      output.features_changed |= record.takeover().enabled_features() != get_enabled_features();
       leader_ = record.takeover();
       return {};
     case proto::LogRecord::kResourceChanges:
@@ -87,6 +88,9 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
     case proto::LogRecord::kBorderMembership:
       border_membership_ = record.border_membership();
       output.borders_changed = true;
+      return {};
+    case proto::LogRecord::kWitnessMarker:
+      witness_marker_ = record.witness_marker();
       return {};
     case proto::LogRecord::kHistoryLoss:
       history_loss_ = record.history_loss().evidence();
@@ -226,6 +230,9 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   leases_.revoke_all_blocks();
   incarnations_.clear();
   history_loss_.reset();
+  // The lost history may have had other witnesses.
+  witness_marker_.set_settled(false);
+  witness_marker_.clear_previous_witnesses();
   const std::uint64_t increment = std::min(revoke_all.lease_id_increment(), kMaxLeaseIdIncrement);
   next_lease_id_ += increment;
   resources_.skip_uids(kMinSkippedGatewayUids + increment % kMinSkippedGatewayUids,

@@ -57,6 +57,7 @@ struct StateChanges {
   /// The declared borders or the membership changed.
   bool borders_changed = false;
   bool settings_changed = false;
+  bool features_changed = false;
 };
 
 /// The state that the log builds: declared resources, leases, incarnations and border membership.
@@ -85,6 +86,8 @@ class ClusterState {
   /// Members carry their current declaration. A member that is no longer declared is drained.
   const proto::BorderMembership& get_border_membership() const { return border_membership_; }
   const proto::Border* find_member_border(std::string_view name) const;
+  /// Has no position until the leader has chosen witnesses.
+  const proto::WitnessMarker& get_witness_marker() const { return witness_marker_; }
   /// Returns the default value for a host that has not registered.
   Incarnation get_incarnation(HostId host_id) const;
   AddressUse get_address_use(Ipv4Address address) const;
@@ -93,6 +96,8 @@ class ClusterState {
     return inactive_addresses_;
   }
   const proto::Takeover& get_leader() const { return leader_; }
+  /// Returns a mask for has_feature in state/features.h.
+  std::uint64_t get_enabled_features() const { return leader_.enabled_features(); }
   const std::vector<proto::EpochFork>& get_epoch_forks() const { return epoch_forks_; }
   const std::optional<std::string>& get_history_loss() const { return history_loss_; }
   /// Returns the epoch of the last RevokeAll, or 0.
@@ -131,6 +136,7 @@ class ClusterState {
   std::map<Ipv4Address, AddressUse> inactive_addresses_;
   std::uint64_t next_lease_id_ = 1;
   proto::BorderMembership border_membership_;
+  proto::WitnessMarker witness_marker_;
   proto::Takeover leader_;
   std::vector<proto::EpochFork> epoch_forks_;
   std::optional<std::string> history_loss_;
