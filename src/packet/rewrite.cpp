@@ -7,13 +7,32 @@
 
 namespace blocknat {
 
+void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
+                        std::uint16_t max_segment_size) {
+  auto& tcp = view_header<TcpHeader>(header);
+  const std::span bytes(header, std::max<std::size_t>(tcp.get_header_length(), sizeof tcp));
+  const std::uint16_t old_sum = fold_checksum(sum_bytes(bytes));
+  const TcpOptionOffsets offsets = find_tcp_options(header, tcp.get_header_length());
+  if (tcp.flags & kTcpSyn) {
+    clamp_segment_size(header, offsets, max_segment_size);
+  }
+  if (role == EndpointRole::Source) {
+    shift_sent_numbers(header, offsets, shift);
+  } else {
+    shift_acknowledged_numbers(header, offsets, shift);
+  }
+  if (const std::uint16_t sum = fold_checksum(sum_bytes(bytes)); sum != old_sum) {
+    tcp.checksum = apply_checksum_delta(tcp.checksum, get_checksum_delta(old_sum, sum));
+  }
+}
+
 void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& error,
-                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint) {
+                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint, TcpShift shift) {
   constexpr std::size_t kMaxIpv4HeaderLength = 60;
   const auto quote =
       packet.first(error.total_length).subspan(error.ip_header_length + sizeof(IcmpHeader));
   // The quote may end before the TCP checksum, so the headers are rewritten in a padded copy.
-  std::array<std::uint8_t, kMaxIpv4HeaderLength + sizeof(TcpHeader)> headers{};
+  std::array<std::uint8_t, kMaxIpv4HeaderLength + kMaxTcpHeaderLength> headers{};
   const std::size_t copy_length = std::min(quote.size(), headers.size());
   std::copy_n(quote.begin(), copy_length, headers.begin());
   auto& ip = view_header<Ipv4Header>(packet.data());
@@ -23,6 +42,11 @@ void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& erro
   } else {
     rewrite_address<EndpointRole::Destination>(ip, endpoint.address, 1);
     rewrite_endpoint<EndpointRole::Source>(headers.data(), quoted, endpoint, 0);
+  }
+  if (quoted.protocol == IpProtocol::Tcp && !shift.is_zero()) {
+    rewrite_tcp_header(headers.data() + quoted.ip_header_length,
+                       outer_role == EndpointRole::Source ? EndpointRole::Destination : EndpointRole::Source,
+                       shift, UINT16_MAX);
   }
   std::copy_n(headers.begin(), copy_length, quote.begin());
   fill_transport_checksum(packet);

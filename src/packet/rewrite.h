@@ -9,6 +9,7 @@
 #include "packet/checksum_update.h"
 #include "packet/headers.h"
 #include "packet/parse.h"
+#include "packet/tcp_options.h"
 
 namespace blocknat {
 
@@ -68,10 +69,17 @@ template <EndpointRole Role>
   }
 }
 
+/// Shifts the numbers of the endpoint in `role`, clamps the MSS of a SYN, and updates the checksum.
+/// `header` is a TCP header whose options are all present.
+void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
+                        std::uint16_t max_segment_size);
+
 /// Translates an ICMP error that parse_quoted_packet accepted: replaces the outer address in
 /// `outer_role` and the opposite endpoint of the quoted packet, and decrements the outer TTL.
+/// `shift` applies to the numbers of that endpoint in a quoted TCP segment.
 void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& error,
-                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint);
+                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint,
+ TcpShift shift = {});
 
 /// Returns the sequence number of the TCP segment that an ICMP error quotes.
 std::uint32_t read_quoted_sequence(const std::uint8_t* packet, const ParsedPacket& error,

@@ -43,6 +43,11 @@ constexpr bool is_live(FlowState state) {
   return state >= FlowState::Opening && state <= FlowState::Closing;
 }
 
+/// Returns true between the flow's two events in the flow log.
+constexpr bool is_open(FlowState state) {
+  return is_live(state) || state == FlowState::Answered;
+}
+
 /// Returns true if packets pass, and the flow has an entry in the private index.
 constexpr bool is_forwarding(FlowState state) {
   return state >= FlowState::Opening && state <= FlowState::Answered;

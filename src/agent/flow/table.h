@@ -294,10 +294,8 @@ inline void record_transition(Context& context, VmState& vm, FlowState old_state
   if (is_forwarding(old_state) && !is_forwarding(state)) {
     unlink_private_key(context, context.slot);
   }
-  const bool was_open = is_live(old_state) || old_state == FlowState::Answered;
-  const bool is_open = is_live(state) || state == FlowState::Answered;
-  if (vm.has_flow_log && is_open != was_open) {
-    report_flow_event(context, is_open ? FlowEvent::Created : end_event);
+  if (vm.has_flow_log && is_open(state) != is_open(old_state)) {
+    report_flow_event(context, is_open(state) ? FlowEvent::Created : end_event);
   }
 }
 

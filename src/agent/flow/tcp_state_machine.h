@@ -136,33 +136,37 @@ constexpr TcpVerdict record_reset(TcpConnection& connection, Direction direction
 /// Handles a SYN of a socket that has a flow.
 constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSegment& syn) {
   const uint16_t digest = compute_syn_digest(syn.sequence);
-  if (connection.state == FlowState::Established || connection.state == FlowState::HalfClosed) {
-    // The VM has forgotten the connection, or the SYN is late. The peer's answer shows which.
-    connection.flags |= digest != connection.syn_digest ? kHasNewSyn : 0;
-    connection.syn_digest = digest;
-    return TcpVerdict::Forward;
+  const bool is_repeated = digest == connection.syn_digest;
+  if (connection.state == FlowState::Closed) {
+    constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
+    const bool is_late_duplicate =
+        is_repeated && connection.remote.max_window != 0 &&
+        connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
+    return is_late_duplicate ? TcpVerdict::Forward : TcpVerdict::NewConnection;
   }
-  constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
-  if (digest != connection.syn_digest || (connection.flags & (kVmSentReset | kRemoteSentReset)) ||
-      !is_sequence_between(syn.sequence, connection.vm.end - kMaxDuplicateDistance,
-                           connection.vm.end - 1)) {
+  if (connection.state == FlowState::Opening &&
+      syn.sequence + 1 == connection.remote.acknowledgment) {
+    // A retransmission omits the data of a Fast Open SYN, which the peer may still acknowledge.
+    connection.vm.end = is_sequence_after(syn.end, connection.vm.end) ? syn.end : connection.vm.end;
+    connection.flags &= static_cast<uint8_t>(~kHasNewSyn);
+  } else if (!is_repeated) {
+    // The VM has forgotten the connection, or the SYN is late. The peer's answer shows which.
+    connection.flags |= kHasNewSyn;
+  } else if (connection.flags & kHasNewSyn) {
     return TcpVerdict::NewConnection;
   }
-  // A retransmission omits the data of a Fast Open SYN, which the peer may still acknowledge.
-  connection.vm.end = is_sequence_after(syn.end, connection.vm.end) ? syn.end : connection.vm.end;
+  connection.syn_digest = digest;
   return TcpVerdict::Forward;
 }
 
 constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction direction,
                                            const TcpSegment& segment, uint8_t window_scale) {
   const bool is_reset = segment.flags & kTcpRst;
-  const bool has_own_predecessor = connection.flags & kHasOwnPredecessor;
   if (direction == Direction::Outbound) {
-    if (is_reset && is_sequence_between(segment.sequence, connection.remote.acknowledgment,
-                                        connection.vm.end)) {
-      return record_reset(connection, direction);
-    }
-    return is_reset && has_own_predecessor ? TcpVerdict::ForwardOnly : TcpVerdict::OutOfWindow;
+    return is_reset && is_sequence_between(segment.sequence, connection.remote.acknowledgment,
+                                           connection.vm.end)
+               ? record_reset(connection, direction)
+               : TcpVerdict::OutOfWindow;
   }
   if (!acknowledges_syn(connection, segment)) {
     if (is_reset || !(segment.flags & kTcpAck)) {
@@ -170,14 +174,15 @@ constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction 
     }
     // The VM answers with a reset and repeats its SYN (RFC 9293, section 3.10.7.3), but it must not
     // see a segment of another guest's connection.
-    return has_own_predecessor && segment.end == segment.sequence ? TcpVerdict::ForwardOnly
-                                                                  : TcpVerdict::StaleConnection;
+    return (connection.flags & kHasOwnPredecessor) && segment.end == segment.sequence
+               ? TcpVerdict::ForwardOnly
+               : TcpVerdict::StaleConnection;
   }
   if (is_reset) {
     return record_reset(connection, direction);
   }
   if (!(segment.flags & kTcpSyn)) {
-    return TcpVerdict::OutOfWindow;
+    return TcpVerdict::ForwardOnly;
   }
   record_syn_ack(connection, segment, window_scale);
   return TcpVerdict::Forward;
@@ -218,6 +223,7 @@ template <Direction PacketDirection>
   TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
   if (connection.state == FlowState::Established &&
       (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) [[likely]] {
+    connection.flags &= static_cast<uint8_t>(kIsOutbound ? ~kHasNewSyn : ~0);
     return track_tcp_segment(sender, receiver, segment) ? TcpVerdict::Forward
                                                         : TcpVerdict::OutOfWindow;
   }
@@ -244,12 +250,7 @@ template <Direction PacketDirection>
     // A server with SYN cookies may answer a repeated SYN with another sequence number. Both
     // SYN-ACKs pass, and the VM's acknowledgment shows which one it accepted.
     if (!kIsOutbound && (segment.flags & kTcpSyn)) {
-      constexpr uint32_t kMaxSynDataLength = UINT16_MAX;
-      const bool is_answer =
-          (acknowledges_syn(connection, segment) ||
-           compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest) &&
-          connection.vm.end - segment.acknowledgment <= kMaxSynDataLength;
-      return is_answer ? TcpVerdict::Forward : TcpVerdict::OutOfWindow;
+      return acknowledges_syn(connection, segment) ? TcpVerdict::Forward : TcpVerdict::OutOfWindow;
     }
     if (kIsOutbound && is_sequence_in_window(sender, receiver, segment.sequence) &&
         !is_sequence_between(segment.acknowledgment, sender.acknowledgment, receiver.end)) {
@@ -278,6 +279,17 @@ template <Direction PacketDirection>
     advance_synchronized_state(connection);
   }
   return TcpVerdict::Forward;
+}
+
+/// Returns true if a segment outside the window passes all the same, as the endpoints need it to
+/// clear a half-open connection: any from the VM, and the answer to a late duplicate of its SYN.
+constexpr bool passes_out_of_window(const TcpConnection& connection, Direction direction,
+                                    const TcpSegment& segment) {
+  return direction == Direction::Outbound ||
+         ((segment.flags & (kTcpSyn | kTcpAck | kTcpRst)) == (kTcpSyn | kTcpAck) &&
+          segment.end == segment.sequence + 1 &&
+          (connection.vm.end - segment.acknowledgment < kMinTcpHistory ||
+           compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest));
 }
 
 }  // namespace blocknat::flow

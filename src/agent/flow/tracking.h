@@ -85,7 +85,10 @@ TcpVerdict track_segment(Context& context, Control& control) {
   const TcpVerdict verdict =
       advance_tcp_state<PacketDirection>(connection, segment, context.options.window_scale);
   if (verdict != TcpVerdict::Forward) {
-    return verdict;
+    return verdict == TcpVerdict::OutOfWindow &&
+                   passes_out_of_window(connection, PacketDirection, segment)
+               ? TcpVerdict::ForwardOnly
+               : verdict;
   }
   pack_connection(connection, flow, control);
   if (PacketDirection == Direction::Outbound && needs_tcp_options(segment.flags)) {

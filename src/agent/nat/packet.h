@@ -21,6 +21,8 @@ class TranslatorSink {
   virtual ~TranslatorSink() = default;
   virtual void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) = 0;
   virtual void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) = 0;
+  /// Called if the TableStore cannot create a table. The Translator tries again.
+  virtual void report_error(const Error& /*error*/) {}
   /// Called for gateways with `flow_log`.
   virtual void record_flow_event(FlowEvent /*event*/, const FlowInfo& /*flow*/) {}
 };
@@ -28,6 +30,8 @@ class TranslatorSink {
 /// One IPv4 packet of a batch, with complete checksums and without segmentation offload. It is
 /// rewritten in place and never grows.
 struct Packet {
+  std::span<std::uint8_t> get_bytes() const { return {data, length}; }
+
   /// The translator of the packet's host. A batch may mix hosts.
   Translator* translator = nullptr;
   std::uint8_t* data = nullptr;

@@ -110,13 +110,13 @@ class Translator {
   /// Linear in the number of VMs.
   TranslatorCounters get_counters() const;
   std::vector<VmStatus> list_vms() const;
-  /// Includes draining and withdrawn leases that are not released yet. A lease that gets no new
-  /// flows because it is spare or recalled is listed as draining.
+  /// Includes draining and withdrawn leases that are not released yet.
   std::vector<LeaseConfig> list_leases() const { return leases_.list_leases(); }
   /// Returns the addresses of those leases.
   std::vector<Ipv4Address> list_public_addresses() const { return leases_.list_addresses(); }
-  /// These two are as of each table's last sweep. A VM lists only its busiest destinations.
+  /// As of each table's last sweep.
   std::vector<PortUsage> list_port_usage() const;
+  /// Estimated from a sample for a large table.
   std::vector<DestinationUsage> list_destination_usage() const;
   /// Calls `visit` for each live flow until it returns false. Linear in the size of the tables.
   void visit_flows(const std::function<bool(const FlowInfo&)>& visit) const;
@@ -135,9 +135,7 @@ class Translator {
   }
   Vm& insert_vm(VmIndex vm_index, flow::VmState& state);
   void destroy_vm(Vm& vm);
-  void request_evaluations();
-  void translate_inbound_packet(Packet& packet, const ParsedPacket& parsed);
-  void translate_inbound_fragment(const Packet& fragment);
+  void request_evaluations(MonotonicTime current_time);
 
   HostServices host_;
   /// By VmIndex. Includes removed VMs that still have leases.
@@ -145,6 +143,8 @@ class Translator {
   LeaseTable leases_;
   std::map<VmId, Vm*> vms_by_id_;
   std::map<GatewayId, GatewayConfig> gateways_;
+  /// Where handle_timeout continues.
+  std::size_t next_vm_index_ = 0;
   bool is_recovering_ = false;
 };
 

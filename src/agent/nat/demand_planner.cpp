@@ -1,0 +1,122 @@
+#include "agent/nat/demand_planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace blocknat::nat {
+namespace {
+
+/// Without pressure, demand falls only to its maximum over a window, so that a fluctuating load
+/// does not release and request the same block repeatedly.
+constexpr Duration kDemandWindow = 5s;
+constexpr Duration kShortageDuration = 1s;
+constexpr std::uint32_t kMinHeadroom = 12;
+/// 0.4 s of connections, which outlasts a batched grant.
+constexpr double kBurstFactor = 8;
+/// 4.5 s of connections, which outlasts a change of leader.
+constexpr double kTrendFactor = 3;
+/// A few connections in one burst window are no evidence of a rate.
+constexpr double kMinBurstCount = 6;
+/// A VM that queries this many DNS servers is a resolver, whose ports must be hard to guess.
+constexpr std::uint32_t kMinResolverServerCount = 4;
+constexpr std::uint32_t kResolverPortCount = 1024;
+constexpr Duration kResolverRetention = 5min;
+constexpr double kMaxIdentificationCount = 8192;
+
+}  // namespace
+
+void RecentCount::add_events(double event_count, Duration elapsed) {
+  const double window_count = to_seconds(elapsed) / window_seconds_;
+  count_ = count_ * std::exp(-window_count) + event_count / (1 + window_count);
+}
+
+DemandPlanner::DemandPlanner(std::uint32_t block_count, MonotonicTime current_time)
+    : plan_time_(current_time),
+      window_start_time_(current_time),
+      window_block_count_(block_count),
+      desired_block_count_(block_count) {}
+
+void DemandPlanner::record_shortage(IpProtocol protocol, MonotonicTime current_time) {
+  shortage_end_time_ = current_time + kShortageDuration;
+  if (protocol != IpProtocol::Tcp) {
+    datagram_end_time_ = shortage_end_time_;
+  }
+}
+
+std::uint32_t DemandPlanner::apply_window(std::uint32_t block_count, bool is_prompt,
+                                          MonotonicTime current_time) {
+  window_block_count_ = std::max(window_block_count_, block_count);
+  if (!is_prompt && current_time - window_start_time_ < kDemandWindow) {
+    return std::max(desired_block_count_, block_count);
+  }
+  window_start_time_ = current_time;
+  const std::uint32_t peak_count = std::exchange(window_block_count_, block_count);
+  return is_prompt ? block_count : peak_count;
+}
+
+VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfig& gateway,
+                                    const PoolStatus& pool, MonotonicTime current_time) {
+  const Duration elapsed = current_time - std::exchange(plan_time_, current_time);
+  burst_events_.add_events(census.event_count, elapsed);
+  trend_events_.add_events(census.event_count, elapsed);
+  fragmented_datagrams_.add_events(census.fragmented_count, elapsed);
+  if (census.dns_server_count >= kMinResolverServerCount) {
+    resolver_end_time_ = current_time + kResolverRetention;
+  }
+  const std::uint32_t used_count = std::max(census.tuple_count, census.busy_count);
+  const bool is_active = used_count != 0 || trend_events_.get_count() >= 0.5;
+  const double burst_count = burst_events_.get_count();
+  const auto burst = static_cast<std::uint32_t>(kBurstFactor * burst_count);
+  const std::uint32_t burst_headroom = is_active ? kMinHeadroom + burst : 0;
+  const std::uint32_t open_port_count = census.open_block_count * gateway.block_size;
+
+  // Ended TCP flows and the rest are reasons to grow only while the pool has room.
+  std::uint32_t port_count = used_count + burst_headroom;
+  if (pool.is_under_pressure) {
+    port_count = std::max(census.busy_count + burst_headroom, std::min(port_count, open_port_count));
+  } else if (is_active) {
+    port_count = std::max(
+        {port_count,
+         used_count + kMinHeadroom +
+             static_cast<std::uint32_t>(kTrendFactor * trend_events_.get_count()),
+         current_time < resolver_end_time_ ? kResolverPortCount : 0,
+         static_cast<std::uint32_t>(
+             std::min(fragmented_datagrams_.get_count(), kMaxIdentificationCount))});
+  }
+  const std::uint32_t floor_count = to_block_count(gateway.min_ports_per_vm, gateway);
+  std::uint32_t required_count = std::max(to_block_count(census.busy_count, gateway), floor_count);
+  std::uint32_t needed_count = std::max(to_block_count(port_count, gateway), required_count);
+  const bool has_shortage = census.pending_count != 0 || current_time < shortage_end_time_;
+  if (has_shortage) {
+    required_count = std::max(required_count,
+                              census.open_block_count +
+                                  to_block_count(std::max(census.pending_count, 1U), gateway));
+    // More connections arrive while the grant is in flight.
+    needed_count =
+        std::max(needed_count, required_count + 3 * census.pending_count / gateway.block_size);
+  }
+  const std::uint32_t max_count = gateway.max_ports_per_vm != 0
+                                      ? to_block_count(gateway.max_ports_per_vm, gateway)
+                                      : kNoBlockLimit;
+  needed_count = std::min(needed_count, max_count);
+  desired_block_count_ =
+      std::min(apply_window(needed_count, pool.is_under_pressure, current_time), max_count);
+  is_decaying_ = desired_block_count_ > floor_count || has_shortage;
+
+  const std::uint32_t free_count = open_port_count - std::min(open_port_count, used_count);
+  constexpr std::uint32_t kMinEventAllowance = 4;
+  event_allowance_ =
+      std::max({kMinEventAllowance, free_count / 4, static_cast<std::uint32_t>(burst_count / 2)});
+  const std::uint32_t urgent_port_count =
+      census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom);
+  return {.desired_block_count = desired_block_count_,
+          .required_block_count = std::min(required_count, max_count),
+          .leased_block_count = census.active_block_count,
+          .is_urgent = desired_block_count_ > census.active_block_count &&
+                       (has_shortage || census.active_block_count < floor_count ||
+                        to_block_count(urgent_port_count, gateway) > census.active_block_count),
+          .is_tcp_only = census.is_tcp_busiest && current_time >= datagram_end_time_};
+}
+
+}  // namespace blocknat::nat

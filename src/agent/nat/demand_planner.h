@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+
+#include "agent/nat/config.h"
+#include "agent/nat/status.h"
+
+namespace blocknat::nat {
+
+/// The number of events in about the last `window`.
+class RecentCount {
+ public:
+  explicit constexpr RecentCount(Duration window) : window_seconds_(to_seconds(window)) {}
+
+  /// Adds events that were spread over the time since the last call.
+  void add_events(double event_count, Duration elapsed);
+  double get_count() const { return count_; }
+
+ private:
+  double window_seconds_;
+  double count_ = 0;
+};
+
+/// What one VM uses and has.
+struct PortCensus {
+  /// Toward the busiest destination: the tuples with a record, and those that cannot be reused.
+  std::uint32_t tuple_count = 0;
+  std::uint32_t busy_count = 0;
+  bool is_tcp_busiest = false;
+  /// Since the last census: VmState::demand_count, and the datagrams that were fragmented.
+  std::uint32_t event_count = 0;
+  std::uint32_t fragmented_count = 0;
+  std::uint32_t dns_server_count = 0;
+  /// First packets that wait for a port.
+  std::uint32_t pending_count = 0;
+  std::uint32_t open_block_count = 0;
+  std::uint32_t active_block_count = 0;
+};
+
+/// Decides how many blocks one VM needs. See journal/demand-prediction.md.
+class DemandPlanner {
+ public:
+  /// `block_count` is what the VM already uses.
+  DemandPlanner(std::uint32_t block_count, MonotonicTime current_time);
+
+  /// Notes a first packet that found no port.
+  void record_shortage(IpProtocol protocol, MonotonicTime current_time);
+  void record_grant() { shortage_end_time_ = {}; }
+  /// Sets every field of the result but the IDs.
+  VmDemand plan_demand(const PortCensus& census, const GatewayConfig& gateway,
+                       const PoolStatus& pool, MonotonicTime current_time);
+
+  /// Returns after how many more events the plan should be made again.
+  std::uint32_t get_event_allowance() const { return event_allowance_; }
+  /// Returns true if the plan would change without another event.
+  bool is_decaying() const { return is_decaying_; }
+
+ private:
+  std::uint32_t apply_window(std::uint32_t block_count, bool is_prompt, MonotonicTime current_time);
+
+  RecentCount burst_events_{50ms};
+  RecentCount trend_events_{1500ms};
+  /// Receivers wait up to 30 s for a datagram's missing fragment.
+  RecentCount fragmented_datagrams_{45s};
+  MonotonicTime plan_time_;
+  MonotonicTime shortage_end_time_;
+  MonotonicTime datagram_end_time_;
+  MonotonicTime resolver_end_time_;
+  MonotonicTime window_start_time_;
+  std::uint32_t window_block_count_;
+  std::uint32_t desired_block_count_;
+  std::uint32_t event_allowance_ = 0;
+  bool is_decaying_ = false;
+};
+
+constexpr std::uint32_t to_block_count(std::uint64_t port_count, const GatewayConfig& gateway) {
+  return static_cast<std::uint32_t>((port_count + gateway.block_size - 1) / gateway.block_size);
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "agent/flow/context.h"
+#include "agent/nat/host_services.h"
+
+namespace blocknat::nat {
+
+/// One VM's memory in the store. To change the size of its table, it creates a second one, opens
+/// new flows there, and moves the others over in slices while packets continue.
+class FlowTables {
+ public:
+  /// Adopts the tables that `state` names.
+  FlowTables(HostServices& host, VmIndex vm_index, flow::VmState& state,
+             flow::FlowListener& listener);
+
+  flow::VmState& get_state() const { return *view_.state; }
+  const flow::TableView& get_view() const { return view_; }
+  /// Returns a context without a packet, at the host's current time.
+  flow::Context make_context() const {
+    flow::Context context{};
+    context.view = &view_;
+    context.time_ns = host_.get_time_ns();
+    context.tables = view_.state->tables;
+    return context;
+  }
+  std::span<flow::Bucket> get_buckets(std::uint32_t table) const {
+    return {view_.tables[table], view_.state->tables.get_bucket_count(table)};
+  }
+  std::span<flow::Bucket> get_current_buckets() const {
+    return get_buckets(view_.state->tables.current_table);
+  }
+  /// Counts both tables.
+  std::uint32_t get_total_bucket_count() const {
+    return view_.state->tables.bucket_count + view_.state->tables.previous_bucket_count;
+  }
+
+  /// Returns true while flows remain in a table of the previous size.
+  bool is_moving() const { return view_.state->tables.previous_bucket_count != 0; }
+  bool is_creating() const { return requested_bucket_count_ != 0; }
+  /// Starts to create a table. Requires that no other resize is in progress.
+  void start_resize(std::uint32_t bucket_count) { requested_bucket_count_ = bucket_count; }
+  /// Makes the new table current, with the port ranges of the old one, if the store has it ready.
+  /// Returns whether it did. An error ends the resize.
+  Result<bool> finish_creation();
+  /// Moves a bounded number of flows. Returns true at the end of a round over the previous table,
+  /// after which is_moving tells whether some could not move yet.
+  bool move_flows();
+
+  /// Adds `context.flow` to the current table with `control`. It counts neither a new nor a live
+  /// flow, and does not check whether the tuple has a record. Returns kNoSlot if it does not fit.
+  static flow::Slot insert_flow(flow::Context& context, flow::Control control);
+  /// Removes the record in `slot`, of which `context.flow` is a copy, without counting the end of a
+  /// live flow. Fails if the record has changed.
+  static bool erase_flow(flow::Context& context, flow::Slot slot);
+
+  /// Frees both tables, and makes the VmState unused.
+  void destroy_tables();
+
+ private:
+  bool move_flow(flow::Slot slot);
+  void set_tables(flow::TableSet tables);
+
+  HostServices& host_;
+  VmIndex vm_index_;
+  flow::TableView view_;
+  std::uint32_t requested_bucket_count_ = 0;
+  std::uint32_t next_moved_bucket_ = 0;
+  bool has_unmoved_flow_ = false;
+};
+
+/// Calls `visit` with the index in `bucket` of each record that may be in use.
+template <typename Visitor>
+void visit_used_records(const flow::Bucket& bucket, Visitor visit) {
+  for (std::uint32_t index = 0; index < flow::kFlowsPerBucket; ++index) {
+    if (__atomic_load_n(&bucket.tags[index], __ATOMIC_ACQUIRE) != 0) {
+      visit(index);
+    }
+  }
+}
+
+/// Returns true if a record in state Claimed has lost its writer.
+constexpr bool is_abandoned(flow::Control control, std::uint32_t time_ms) {
+  constexpr std::int32_t kMaxClaimMs = 5000;
+  return control.get_age_ms(time_ms) > kMaxClaimMs;
+}
+
+}  // namespace blocknat::nat

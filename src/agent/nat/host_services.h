@@ -1,0 +1,77 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "agent/nat/outage_clock.h"
+#include "agent/nat/packet.h"
+#include "agent/nat/table_store.h"
+#include "base/random.h"
+#include "packet/fragments.h"
+
+namespace blocknat::nat {
+
+/// Between the slices of a long task. It is nonzero so that the caller handles packets first.
+inline constexpr Duration kSliceInterval = 20us;
+
+/// What the VMs of one Translator share.
+struct HostServices {
+  HostServices(const TranslatorOptions& host_options, TableStore& host_store,
+               TranslatorSink& host_sink, MonotonicTime start_time)
+      : current_time(start_time),
+        options(host_options),
+        store(host_store),
+        sink(host_sink),
+        random(host_options.seed),
+        outages(start_time) {}
+
+  void advance_time(MonotonicTime time) {
+    if (time > current_time) {
+      current_time = time;
+      outages.advance_to(time);
+    }
+  }
+  void request_timeout(MonotonicTime deadline) {
+    next_deadline = std::min(next_deadline, deadline);
+  }
+  std::uint64_t get_time_ns() const {
+    return static_cast<std::uint64_t>(current_time.time_since_epoch().count());
+  }
+  void count_drop(DropReason reason) { ++counters.drops[reason]; }
+  /// Parses `packet`, removes its padding, and counts a failure.
+  [[gnu::always_inline]] ParseStatus parse_packet(Packet& packet, ParsedPacket& parsed) {
+    const ParseStatus status = blocknat::parse_packet(packet.get_bytes(), parsed);
+    packet.length = std::min<std::uint32_t>(packet.length, parsed.total_length);
+    if (status != ParseStatus::Ok) [[unlikely]] {
+      ++counters.parse_failures[status];
+    }
+    return status;
+  }
+  /// Adds a fragment to `reassembler`. Returns the datagram if it is now complete, or no bytes.
+  std::vector<std::uint8_t> reassemble_datagram(Reassembler& reassembler, std::uint64_t scope,
+                                                const Packet& fragment);
+  void discard_expired_fragments();
+
+  MonotonicTime current_time;
+  const TranslatorOptions options;
+  TableStore& store;
+  TranslatorSink& sink;
+  Random random;
+  /// Without the share of the VMs that still have a table.
+  TranslatorCounters counters;
+  OutageClock outages;
+  Duration sweep_phase = random.draw_duration(0s, 60s);
+  MonotonicTime next_deadline = kNoDeadline;
+  bool has_control_update = false;
+  bool is_control_plane_reachable = true;
+  bool are_vm_leases_enabled = true;
+  /// Totals of all VMs, as of each one's last evaluation.
+  std::uint32_t pending_cost = 0;
+  std::int64_t live_flow_count = 0;
+  std::int64_t bucket_count = 0;
+  std::uint32_t attached_vm_count = 0;
+  Reassembler outbound_fragments{4 << 20, 2s};
+  Reassembler inbound_fragments{4 << 20, 2s};
+};
+
+}  // namespace blocknat::nat

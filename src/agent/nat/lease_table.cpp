@@ -1,0 +1,182 @@
+#include "agent/nat/lease_table.h"
+
+#include <algorithm>
+
+#include "agent/nat/vm.h"
+
+namespace blocknat::nat {
+namespace {
+
+constexpr std::uint16_t kMaxBlockSize = 1024;
+constexpr Duration kUnownedCheckInterval = 250ms;
+
+}  // namespace
+
+Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway) {
+  if (Lease* const lease = find_lease(config.id)) {
+    if (config.state == LeaseState::Withdrawn) {
+      withdraw_lease(*lease);
+    } else if (lease->config.state != LeaseState::Withdrawn) {
+      lease->config.state = config.state;
+      for (const Lease::Owner& owner : lease->owners) {
+        owner.vm->handle_lease_change();
+      }
+    }
+    return nullptr;
+  }
+  if (std::ranges::count(released_leases_, config.id, &ReleasedLease::id) != 0) {
+    return nullptr;
+  }
+  if (config.state != LeaseState::Withdrawn) {
+    withdraw_overlapping_leases(config);
+  }
+  Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
+  lease.config = config;
+  lease.reuse_delay = gateway.reuse_delay;
+  if (lease.is_shared()) {
+    lease.extend_hold(host_.outages,
+                      std::max(gateway.udp_timeout, gateway.icmp_timeout) + gateway.reuse_delay);
+  }
+  if (config.needs_probation) {
+    lease.probation = std::max(gateway.reuse_delay, config.min_probation);
+    lease.restart_probation(host_.outages);
+  }
+  leases_by_block_.emplace(Endpoint{config.address, config.first_port}, &lease);
+  unowned_ids_.push_back(config.id);
+  host_.request_timeout(host_.current_time);
+  return &lease;
+}
+
+void LeaseTable::withdraw_overlapping_leases(const LeaseConfig& config) {
+  const auto first_port = static_cast<std::uint16_t>(config.first_port & -kMaxBlockSize);
+  for (auto entry = leases_by_block_.lower_bound({config.address, first_port});
+       entry != leases_by_block_.end() && entry->first.address == config.address &&
+       entry->first.port < config.first_port + config.port_count;
+       ++entry) {
+    if (config.first_port < entry->first.port + entry->second->config.port_count) {
+      withdraw_lease(*entry->second);
+    }
+  }
+}
+
+void LeaseTable::withdraw_lease(Lease& lease) {
+  if (std::exchange(lease.config.state, LeaseState::Withdrawn) != LeaseState::Withdrawn) {
+    for (const Lease::Owner& owner : lease.owners) {
+      owner.vm->handle_withdrawal();
+    }
+    host_.request_timeout(host_.current_time);
+  }
+}
+
+void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
+  const LeaseConfig& config = lease.config;
+  const auto slice = std::ranges::find(config.vm_ids, vm.get_id());
+  const bool is_owner = (lease.is_shared() || slice != config.vm_ids.end()) &&
+                        config.gateway_id == vm.get_gateway_id();
+  if (!is_owner || std::ranges::count(lease.owners, &vm, &Lease::Owner::vm) != 0) {
+    return;
+  }
+  const std::size_t port_count = config.port_count / std::max<std::size_t>(config.vm_ids.size(), 1);
+  const flow::PortSpan ports{
+      static_cast<std::uint16_t>(config.first_port + (slice - config.vm_ids.begin()) * port_count),
+      static_cast<std::uint16_t>(port_count)};
+  lease.owners.push_back({&vm, ports});
+  vm.add_range(lease, ports);
+  publish_owners(lease);
+}
+
+void LeaseTable::offer_all_leases(Vm& vm) {
+  for (const auto& [block, lease] : leases_by_block_) {
+    if (!lease->is_shared()) {
+      offer_lease(*lease, vm);
+    }
+  }
+}
+
+void LeaseTable::remove_owner(Vm& vm) {
+  for (Lease* const lease : vm.get_ports().list_leases()) {
+    lease->owners.erase(std::ranges::find(lease->owners, &vm, &Lease::Owner::vm));
+    publish_owners(*lease);
+    unowned_ids_.push_back(lease->config.id);
+  }
+}
+
+void LeaseTable::publish_owners(const Lease& lease) {
+  boost::container::small_vector<VmIndex, 8> indexes;
+  for (const Lease::Owner& owner : lease.owners) {
+    indexes.push_back(owner.vm->get_index());
+  }
+  host_.store.set_lease_owners(lease.config.id, {indexes.data(), indexes.size()});
+}
+
+void LeaseTable::record_stray(Lease& lease, const flow::Key& key) {
+  if (lease.is_shared()) {
+    // Its earlier holds have no records.
+    lease.extend_hold(host_.outages, lease.reuse_delay);
+  } else if (lease.is_in_probation()) {
+    const auto owner = std::ranges::find_if(
+        lease.owners, [&](const Lease::Owner& other) { return other.has_port(key.local_port); });
+    if (owner == lease.owners.end()) {
+      lease.has_unowned_stray = true;
+    } else if (!owner->vm->add_foreign_tuple(lease.config.id, key)) {
+      lease.restart_probation(host_.outages);
+    }
+  }
+}
+
+bool LeaseTable::release_if_idle(Lease& lease) {
+  const LeaseId lease_id = lease.config.id;
+  const Ipv4Address address = lease.config.address;
+  if (host_.outages.get_listening_time(address) < lease.hold_end_time ||
+      !std::ranges::all_of(lease.owners, [&](const Lease::Owner& owner) {
+        return owner.vm->can_release(lease);
+      })) {
+    return false;
+  }
+  for (const Lease::Owner& owner : lease.owners) {
+    owner.vm->remove_range(lease_id);
+  }
+  host_.store.set_lease_owners(lease_id, {});
+  released_leases_.push_back({lease_id, lease.is_in_probation() || lease.has_unowned_stray});
+  host_.has_control_update = true;
+  auto entry = leases_by_block_.lower_bound({address, lease.config.first_port});
+  while (entry->second != &lease) {
+    ++entry;
+  }
+  leases_by_block_.erase(entry);
+  leases_.erase(lease_id);
+  if (const auto other = leases_by_block_.lower_bound({address, 0});
+      other == leases_by_block_.end() || other->first.address != address) {
+    host_.outages.forget_address(address);
+  }
+  return true;
+}
+
+void LeaseTable::release_unowned_leases() {
+  std::erase_if(unowned_ids_, [&](LeaseId lease_id) {
+    Lease* const lease = find_lease(lease_id);
+    return lease == nullptr || !lease->owners.empty() || release_if_idle(*lease);
+  });
+  if (!unowned_ids_.empty()) {
+    host_.request_timeout(host_.current_time + kUnownedCheckInterval);
+  }
+}
+
+std::vector<LeaseConfig> LeaseTable::list_leases() const {
+  std::vector<LeaseConfig> configs;
+  for (const auto& [block, lease] : leases_by_block_) {
+    configs.push_back(lease->config);
+  }
+  return configs;
+}
+
+std::vector<Ipv4Address> LeaseTable::list_addresses() const {
+  std::vector<Ipv4Address> addresses;
+  for (auto entry = leases_by_block_.begin(); entry != leases_by_block_.end();
+       entry = leases_by_block_.upper_bound({addresses.back(), UINT16_MAX})) {
+    addresses.push_back(entry->first.address);
+  }
+  return addresses;
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,68 @@
+#include "agent/nat/outage_clock.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blocknat::nat {
+
+void OutageClock::advance_to(MonotonicTime current_time) {
+  if (current_time <= current_time_) {
+    return;
+  }
+  const Duration step = current_time - std::exchange(current_time_, current_time);
+  const Duration stalled = std::min(step, stall_);
+  stall_ -= stalled;
+  const Duration outage = are_borders_reachable_ ? stalled : step;
+  host_.totals.outage += outage;
+  for (auto& [address, account] : addresses_) {
+    if (!account.is_reachable) {
+      account.totals.outage += step - outage;
+    } else if (account.unconfirmed_time) {
+      *account.unconfirmed_time += step - outage;
+    }
+  }
+}
+
+void OutageClock::set_address_reachable(Ipv4Address address, bool is_reachable) {
+  Account& account = addresses_[address];
+  account.is_reachable = is_reachable;
+  const std::optional<Duration> unconfirmed_time =
+      std::exchange(account.unconfirmed_time, Duration::zero());
+  if (!is_reachable) {
+    account.totals.outage += unconfirmed_time.value_or(Duration::zero());
+  }
+}
+
+void OutageClock::record_stall(Duration duration) {
+  stall_ += duration;
+}
+
+void OutageClock::record_loss(Duration duration, std::optional<Ipv4Address> address) {
+  Account& account = address ? addresses_[*address] : host_;
+  const Duration uncounted = current_time_ - std::exchange(account.loss_end_time, current_time_);
+  if (are_borders_reachable_) {
+    account.totals.loss += std::min(duration, uncounted);
+  }
+}
+
+OutageClock::Totals OutageClock::get_totals(Ipv4Address address) const {
+  Totals totals = host_.totals;
+  if (const auto entry = addresses_.find(address); entry != addresses_.end()) {
+    totals.outage += entry->second.totals.outage;
+    totals.loss += entry->second.totals.loss;
+  }
+  return totals;
+}
+
+Duration OutageClock::get_unconfirmed_time(Ipv4Address address) const {
+  const auto entry = addresses_.find(address);
+  return entry != addresses_.end() ? entry->second.unconfirmed_time.value_or(Duration::zero())
+                                   : Duration::zero();
+}
+
+MonotonicTime OutageClock::get_listening_time(Ipv4Address address) const {
+  const Totals totals = get_totals(address);
+  return current_time_ - totals.outage - totals.loss - get_unconfirmed_time(address);
+}
+
+}  // namespace blocknat::nat

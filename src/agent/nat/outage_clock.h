@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace blocknat::nat {
+
+/// Adds up the time in which packets to a public address could not arrive. Silence at such times
+/// says nothing about a peer.
+class OutageClock {
+ public:
+  struct Totals {
+    /// No packet could arrive.
+    Duration outage{};
+    /// Some packets were lost.
+    Duration loss{};
+  };
+
+  explicit OutageClock(MonotonicTime current_time) : current_time_(current_time) {}
+
+  void advance_to(MonotonicTime current_time);
+  void set_borders_reachable(bool is_reachable) { are_borders_reachable_ = is_reachable; }
+  void set_address_reachable(Ipv4Address address, bool is_reachable);
+  void record_stall(Duration duration);
+  /// For the last `duration`. Without an `address`, it concerns all of them.
+  void record_loss(Duration duration, std::optional<Ipv4Address> address);
+  /// The address must have no lease.
+  void forget_address(Ipv4Address address) { addresses_.erase(address); }
+
+  Totals get_totals(Ipv4Address address) const;
+  /// Returns how long ago packets to `address` were last known to arrive, not counting outages.
+  Duration get_unconfirmed_time(Ipv4Address address) const;
+  /// Returns a clock that runs only while every packet to `address` is known to arrive.
+  MonotonicTime get_listening_time(Ipv4Address address) const;
+  /// Returns the listening time at which `duration` from now has certainly passed.
+  MonotonicTime get_listening_deadline(Ipv4Address address, Duration duration) const {
+    return get_listening_time(address) + get_unconfirmed_time(address) + duration;
+  }
+
+ private:
+  struct Account {
+    Totals totals;
+    MonotonicTime loss_end_time;
+    bool is_reachable = true;
+    /// Engaged once a probe has been answered.
+    std::optional<Duration> unconfirmed_time;
+  };
+
+  MonotonicTime current_time_;
+  bool are_borders_reachable_ = true;
+  /// The part of a stall that advance_to has yet to pass.
+  Duration stall_{};
+  Account host_;
+  std::map<Ipv4Address, Account> addresses_;
+};
+
+}  // namespace blocknat::nat

@@ -1,0 +1,50 @@
+#pragma once
+
+// Between packets in user space and the flow code.
+
+#include "agent/flow/tracking.h"
+#include "agent/nat/vm.h"
+#include "packet/rewrite.h"
+
+namespace blocknat::nat {
+
+/// Describes a TCP, UDP or ICMP echo packet in `context`.
+template <flow::Direction PacketDirection>
+void read_packet(flow::Context& context, const Packet& packet, const ParsedPacket& parsed) {
+  context.key = make_key(PacketDirection, parsed);
+  context.lease_id = packet.lease_id.get_value();
+  if (parsed.protocol == IpProtocol::Tcp) {
+    const std::uint8_t* const header = packet.data + parsed.ip_header_length;
+    const auto& tcp = view_header<TcpHeader>(header);
+    context.segment = read_tcp_segment(tcp, parsed.total_length - parsed.ip_header_length);
+    if (flow::needs_tcp_options(tcp.flags)) {
+      context.options = read_tcp_options(header, find_tcp_options(header, tcp.get_header_length()));
+    }
+  }
+}
+
+/// Returns the endpoint that replaces the VM's side of a packet in `direction`.
+constexpr Endpoint get_translated_endpoint(flow::Direction direction, const flow::Flow& flow) {
+  return direction == flow::Direction::Outbound
+             ? Endpoint{Ipv4Address(flow.public_address), flow.public_port}
+             : Endpoint{Ipv4Address(flow.private_address), flow.private_port};
+}
+
+/// Translates a packet of `flow` in place, and clamps its MSS to `tunnel_mtu`.
+template <flow::Direction PacketDirection>
+void rewrite_packet(const flow::Flow& flow, Packet& packet, const ParsedPacket& parsed,
+                    std::uint32_t tunnel_mtu) {
+  constexpr bool kIsOutbound = PacketDirection == flow::Direction::Outbound;
+  constexpr EndpointRole kRole = kIsOutbound ? EndpointRole::Source : EndpointRole::Destination;
+  rewrite_endpoint<kRole>(packet.data, parsed, get_translated_endpoint(PacketDirection, flow), 1);
+  std::uint8_t* const header = packet.data + parsed.ip_header_length;
+  const TcpShift shift = flow::get_tcp_shift(flow);
+  if (parsed.protocol == IpProtocol::Tcp &&
+      (!shift.is_zero() || (view_header<TcpHeader>(header).flags & kTcpSyn))) {
+    const std::uint32_t mtu = std::min(tunnel_mtu, kMaxIpv4PacketLength);
+    rewrite_tcp_header(header, kRole, kIsOutbound ? shift : -shift,
+                       static_cast<std::uint16_t>(mtu - sizeof(Ipv4Header) - sizeof(TcpHeader)));
+  }
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,161 @@
+#include "agent/nat/port_pool.h"
+
+#include <algorithm>
+#include <atomic>
+#include <tuple>
+
+#include "agent/flow/shared_memory.h"
+
+namespace blocknat::nat {
+namespace {
+
+/// Ranges without probation serve every protocol. A slice cannot be released alone, and a range
+/// with more records is further from being idle.
+auto get_preference(const OwnedRange* range) {
+  return std::tuple(range->lease->is_in_probation(), range->ports.count, !range->is_open,
+                    ~range->record_count, range->lease->config.id);
+}
+
+/// New leases come last, so that the positions of the others stay the same.
+auto get_position(const OwnedRange* range) {
+  return std::pair(range->lease->is_in_probation(), range->lease->config.id);
+}
+
+void write_range(flow::PortRange& entry, const flow::PortRange& value) {
+  if (entry.lease_id != value.lease_id) {
+    flow::store_shared(entry.lease_id, 0);
+    flow::store_shared(entry.address, value.address);
+    flow::store_shared(entry.ports, value.ports);
+    flow::store_shared(entry.lease_id, value.lease_id);
+  }
+}
+
+}  // namespace
+
+PortPool::PortPool(const FlowTables& tables) : tables_(tables) {
+  const flow::VmState& state = tables.get_state();
+  const std::span buckets = tables.get_current_buckets();
+  for (; open_count_ < buckets.size() && open_count_ << state.block_size_log2 < state.tcp_port_count;
+       ++open_count_) {
+    inherited_leases_[buckets[open_count_].range.lease_id] =
+        open_count_ << state.block_size_log2 < state.datagram_port_count;
+  }
+}
+
+OwnedRange& PortPool::add_range(Lease& lease, flow::PortSpan ports) {
+  const std::uint64_t lease_id = lease.config.id.get_value();
+  OwnedRange& range = ranges_[lease_id] = {.lease = &lease, .ports = ports};
+  if (const auto entry = inherited_leases_.find(lease_id); entry != inherited_leases_.end()) {
+    range.is_open = true;
+    if (entry->second) {
+      lease.probation_end_time.reset();
+    }
+  }
+  flow::VmState& state = tables_.get_state();
+  if (state.min_range_size == 0 || ports.count < state.min_range_size) {
+    state.min_range_size = ports.count;
+  }
+  invalidate_selection();
+  return range;
+}
+
+void PortPool::remove_range(LeaseId lease_id) {
+  ranges_.erase(lease_id.get_value());
+  invalidate_selection();
+}
+
+std::vector<Lease*> PortPool::list_leases() const {
+  std::vector<Lease*> leases;
+  for (const auto& [lease_id, range] : ranges_) {
+    leases.push_back(range.lease);
+  }
+  std::ranges::sort(leases, {}, [](const Lease* lease) { return lease->config.id; });
+  return leases;
+}
+
+void PortPool::end_probations(const OutageClock& clock) {
+  if (probation_count_ == 0) {
+    return;
+  }
+  std::uint32_t remaining_count = 0;
+  for (auto& [lease_id, range] : ranges_) {
+    Lease& lease = *range.lease;
+    if (lease.probation_end_time < clock.get_listening_time(lease.config.address)) {
+      lease.probation_end_time.reset();
+    }
+    remaining_count += lease.is_active() && lease.is_in_probation();
+  }
+  is_selection_current_ &= remaining_count == probation_count_;
+}
+
+bool PortPool::select_ranges(std::uint32_t block_count, std::uint32_t max_port_count) {
+  block_count = std::min<std::uint32_t>(block_count, tables_.get_current_buckets().size());
+  if (is_selection_current_ && std::min(block_count, active_count_) == open_count_ &&
+      max_port_count == max_port_count_) {
+    return false;
+  }
+  std::vector<OwnedRange*> ranges;
+  probation_count_ = 0;
+  for (auto& [lease_id, range] : ranges_) {
+    if (range.lease->is_active()) {
+      ranges.push_back(&range);
+      probation_count_ += range.lease->is_in_probation();
+    } else {
+      range.is_open = false;
+    }
+  }
+  active_count_ = static_cast<std::uint32_t>(ranges.size());
+  open_count_ = std::min(block_count, active_count_);
+  std::ranges::sort(ranges, {}, get_preference);
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    OwnedRange& range = *ranges[index];
+    range.is_open = index < open_count_;
+    range.is_idle &= !range.is_open;
+    range.survey.has_stayed_closed &= !range.is_open;
+  }
+  ranges.resize(open_count_);
+  std::ranges::sort(ranges, {}, get_position);
+  publish_ranges(ranges, max_port_count);
+  inherited_leases_ = {};
+  max_port_count_ = max_port_count;
+  is_selection_current_ = true;
+  return true;
+}
+
+/// At no moment does a count cover a range that its protocols may not use.
+void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges,
+                              std::uint32_t max_port_count) {
+  flow::VmState& state = tables_.get_state();
+  const auto to_port_count = [&](std::size_t range_count) {
+    return std::min(static_cast<std::uint32_t>(range_count) << state.block_size_log2,
+                    max_port_count != 0 ? max_port_count : UINT32_MAX);
+  };
+  const std::uint32_t datagram_port_count = to_port_count(std::ranges::count_if(
+      open_ranges, [](const OwnedRange* range) { return !range->lease->is_in_probation(); }));
+  flow::store_shared(state.datagram_port_count,
+                     std::min(state.datagram_port_count, datagram_port_count));
+  const std::span buckets = tables_.get_current_buckets();
+  std::size_t index = 0;
+  for (; index < open_ranges.size(); ++index) {
+    const OwnedRange& range = *open_ranges[index];
+    write_range(buckets[index].range, {range.lease->config.id.get_value(),
+                                       range.lease->config.address.get_value(), range.ports});
+  }
+  const std::size_t old_count = (state.tcp_port_count >> state.block_size_log2) + 1;
+  for (; index < std::min(old_count, buckets.size()); ++index) {
+    write_range(buckets[index].range, {});
+  }
+  flow::store_shared(state.tcp_port_count, to_port_count(open_ranges.size()));
+  flow::store_shared(state.datagram_port_count, datagram_port_count);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+std::optional<Ipv4Address> PortPool::find_public_address() const {
+  if (open_count_ != 0) {
+    return Ipv4Address(tables_.get_current_buckets().front().range.address);
+  }
+  return ranges_.empty() ? std::nullopt
+                         : std::optional(ranges_.begin()->second.lease->config.address);
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <bitset>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "agent/nat/flow_tables.h"
+#include "agent/nat/lease_table.h"
+
+namespace blocknat::nat {
+
+/// One VM's ports of one lease.
+struct OwnedRange {
+  Lease* lease = nullptr;
+  flow::PortSpan ports{};
+  /// New flows may use it.
+  bool is_open = false;
+  /// It is closed, and a sweep that began after that found no record on it (S6).
+  bool is_idle = false;
+  /// As of the last sweep.
+  std::uint32_t record_count = 0;
+  std::uint32_t used_port_count = 0;
+  /// The time without replies that its records have been credited with.
+  OutageClock::Totals credited_totals;
+
+  /// The part that belongs to the sweep in progress.
+  struct Survey {
+    bool has_stayed_closed = false;
+    std::uint32_t record_count = 0;
+    std::int32_t outage_ms = 0;
+    std::int32_t loss_ms = 0;
+    std::int32_t unconfirmed_ms = 0;
+    OutageClock::Totals totals;
+    std::bitset<1024> used_ports;
+  } survey;
+};
+
+/// The ranges that one VM owns, and the list of open ones in its table.
+class PortPool {
+ public:
+  using Ranges = boost::unordered_flat_map<std::uint64_t, OwnedRange>;
+
+  /// Notes which ranges an earlier agent left open in `tables`.
+  explicit PortPool(const FlowTables& tables);
+
+  /// Returns the new range. It is open if an earlier agent left it so.
+  OwnedRange& add_range(Lease& lease, flow::PortSpan ports);
+  void remove_range(LeaseId lease_id);
+  OwnedRange* find_range(std::uint64_t lease_id) {
+    const auto entry = ranges_.find(lease_id);
+    return entry != ranges_.end() ? &entry->second : nullptr;
+  }
+  const OwnedRange& get_range(LeaseId lease_id) const { return ranges_.at(lease_id.get_value()); }
+  Ranges& get_ranges() { return ranges_; }
+  const Ranges& get_ranges() const { return ranges_; }
+  /// Ordered by ID.
+  std::vector<Lease*> list_leases() const;
+
+  /// Call it after a lease's state or probation has changed.
+  void invalidate_selection() { is_selection_current_ = false; }
+  /// Ends the probations that are over.
+  void end_probations(const OutageClock& clock);
+  /// Opens up to `block_count` active ranges, with at most `max_port_count` ports unless that is 0,
+  /// and closes the others. Returns true if anything changed.
+  bool select_ranges(std::uint32_t block_count, std::uint32_t max_port_count);
+
+  /// These are as of select_ranges, or of the earlier agent.
+  std::uint32_t get_open_count() const { return open_count_; }
+  std::uint32_t get_active_count() const { return active_count_; }
+  std::uint32_t get_probation_count() const { return probation_count_; }
+  bool has_closed_range() const { return ranges_.size() > open_count_; }
+  /// Returns the address of the first open range, or of any other range.
+  std::optional<Ipv4Address> find_public_address() const;
+
+ private:
+  void publish_ranges(std::span<OwnedRange* const> open_ranges, std::uint32_t max_port_count);
+
+  const FlowTables& tables_;
+  Ranges ranges_;
+  /// The leases that an earlier agent left open, and whether UDP could use each.
+  boost::unordered_flat_map<std::uint64_t, bool> inherited_leases_;
+  std::uint32_t open_count_ = 0;
+  std::uint32_t active_count_ = 0;
+  std::uint32_t probation_count_ = 0;
+  std::uint32_t max_port_count_ = 0;
+  bool is_selection_current_ = false;
+};
+
+}  // namespace blocknat::nat

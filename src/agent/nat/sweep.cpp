@@ -1,0 +1,222 @@
+#include "agent/nat/sweep.h"
+
+#include <algorithm>
+
+#include "agent/flow/opening.h"
+#include "agent/nat/error_replies.h"
+
+namespace blocknat::nat {
+namespace {
+
+constexpr std::uint32_t kMaxGroupCount = 1 << 17;
+constexpr int kMaxAttempts = 8;
+
+std::int32_t to_credit_ms(Duration duration) {
+  return static_cast<std::int32_t>(
+      std::min<std::int64_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count(),
+                             INT32_MAX / 4));
+}
+
+}  // namespace
+
+void Sweep::start_sweep() {
+  is_running_ = true;
+  next_bucket_ = 0;
+  start_ns_ = host_.get_time_ns();
+  start_ms_ = tables_.make_context().get_time_ms();
+  result_ = {};
+  groups_.assign(std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount),
+                 {});
+  for (auto& [lease_id, range] : ports_.get_ranges()) {
+    const Ipv4Address address = range.lease->config.address;
+    const OutageClock::Totals totals = host_.outages.get_totals(address);
+    range.survey = {.has_stayed_closed = !range.is_open,
+                    .outage_ms = to_credit_ms(totals.outage - range.credited_totals.outage),
+                    .loss_ms = to_credit_ms(totals.loss - range.credited_totals.loss),
+                    .unconfirmed_ms = to_credit_ms(host_.outages.get_unconfirmed_time(address)),
+                    .totals = totals};
+  }
+}
+
+std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
+                                                const Settings& settings) {
+  flow::Context context = tables_.make_context();
+  const std::uint32_t first_count = context.tables.get_bucket_count(0);
+  const std::uint32_t end = std::min(next_bucket_ + bucket_count, tables_.get_total_bucket_count());
+  for (; next_bucket_ < end; ++next_bucket_) {
+    const std::uint32_t table = next_bucket_ >= first_count;
+    const std::uint32_t bucket_index = next_bucket_ - table * first_count;
+    const std::span buckets = tables_.get_buckets(table).subspan(bucket_index);
+    if (buckets.size() > 4) {
+      __builtin_prefetch(&buckets[4]);
+      visit_used_records(buckets[1],
+                         [&](std::uint32_t index) { __builtin_prefetch(&buckets[1].flows[index]); });
+    }
+    visit_used_records(buckets[0], [&](std::uint32_t index) {
+      context.slot = flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index);
+      for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+        flow::copy_flow(buckets[0].flows[index], context.flow);
+        if (sweep_record(context, settings)) {
+          return;
+        }
+      }
+      count_record(context.flow, ports_.find_range(context.flow.lease_id));
+    });
+  }
+  if (next_bucket_ < tables_.get_total_bucket_count()) {
+    return std::nullopt;
+  }
+  finish_sweep();
+  return result_;
+}
+
+bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
+  const flow::Flow& flow = context.flow;
+  flow::Control control = flow.control;
+  if (control.state == FlowState::Free) {
+    return true;
+  }
+  OwnedRange* const range = ports_.find_range(flow.lease_id);
+  if (control.state == FlowState::Claimed && !is_abandoned(control, start_ms_)) {
+    count_record(flow, range);
+    return true;
+  }
+  const flow::VmState& state = tables_.get_state();
+  if (range != nullptr) {
+    const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
+    const std::int32_t credit_ms =
+        range->survey.outage_ms + (is_datagram_hold ? range->survey.loss_ms : 0);
+    control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_)), 0);
+  }
+  if (const auto event = find_end_event(flow, control, range)) {
+    if (!end_flow(context, control, *event, settings)) {
+      return false;
+    }
+    control = flow.control;
+  }
+  if (control.state == FlowState::Claimed ||
+      (control.state == FlowState::Held && control.guest_epoch != state.guest_epoch)) {
+    control.state = FlowState::Foreign;
+  }
+  if (!flow::is_open(control.state) && has_expired(flow, control, range, settings)) {
+    return FlowTables::erase_flow(context, context.slot);
+  }
+  if (!flow::have_same_bits(control, flow.control) &&
+      !flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
+    return false;
+  }
+  count_record(flow, range);
+  return true;
+}
+
+std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Control control,
+                                               const OwnedRange* range) const {
+  const flow::VmState& state = tables_.get_state();
+  if (!flow::is_forwarding(control.state)) {
+    return std::nullopt;
+  }
+  if (control.guest_epoch != state.guest_epoch || state.is_suspended ||
+      !flow::owns_address(state, flow.private_address)) {
+    return FlowEvent::VmRemoved;
+  }
+  if (range == nullptr || range->lease->config.state == LeaseState::Withdrawn) {
+    return FlowEvent::LeaseLost;
+  }
+  if (flow::is_open(control.state) &&
+      control.get_age_ms(start_ms_) >
+          state.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
+    return FlowEvent::IdleTimeout;
+  }
+  return std::nullopt;
+}
+
+bool Sweep::end_flow(flow::Context& context, flow::Control control, FlowEvent event,
+                     const Settings& settings) {
+  flow::VmState& state = tables_.get_state();
+  const flow::Flow& flow = context.flow;
+  const FlowState old_state = control.state;
+  const bool needs_resets = flow.protocol == IpProtocol::Tcp && flow::is_live(old_state) &&
+                            (event != FlowEvent::IdleTimeout || old_state != FlowState::Opening);
+  control.state = FlowState::Held;
+  if (flow.protocol != IpProtocol::Tcp) {
+    // The peer is not told, so it may reply for the rest of the timeout (S10).
+    control.time_ms += state.timeouts.get_idle_timeout_ms(flow.protocol, old_state);
+  } else if (flow::is_live(old_state)) {
+    control.time_ms = context.get_time_ms();
+    control.flags = 0;
+  }
+  if (!flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
+    return false;
+  }
+  flow::record_transition(context, state, old_state, event);
+  if (needs_resets && settings.guest_epoch == control.guest_epoch) {
+    reset_vm_endpoint(host_.sink, settings.port_handle, flow);
+  }
+  if (needs_resets && old_state != FlowState::Opening) {
+    reset_remote_endpoint(host_.sink, flow);
+  }
+  state.idle_expired_flows +=
+      needs_resets && event == FlowEvent::IdleTimeout &&
+      (old_state == FlowState::Established || old_state == FlowState::HalfClosed);
+  return true;
+}
+
+bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
+                        const Settings& settings) {
+  if (range == nullptr) {
+    return true;
+  }
+  const auto hold_ms = static_cast<std::int32_t>(tables_.get_state().reuse_delay_ms);
+  const std::int32_t age_ms = control.get_age_ms(start_ms_);
+  if (flow.protocol != IpProtocol::Tcp) {
+    const Duration probation = control.state == FlowState::Foreign ? range->lease->probation : 0s;
+    return age_ms - range->survey.unconfirmed_ms >
+           std::max<std::int64_t>(hold_ms, to_milliseconds(probation));
+  }
+  if (age_ms <= hold_ms) {
+    return false;
+  }
+  // Without the record, the next SYN on the tuple would not be shifted past the peer's TIME_WAIT.
+  const bool is_in_time_wait =
+      (control.flags & (flow::kHasActiveClosePeer | flow::kVmSentReset | flow::kRemoteSentReset)) ==
+      flow::kHasActiveClosePeer;
+  const bool may_wait = range->is_open || (range->lease->is_active() && !settings.is_prompt) ||
+                        age_ms <= hold_ms + hold_ms / 12;
+  const bool is_retained = is_in_time_wait && may_wait && age_ms <= flow::kTimeWaitMs &&
+                           control.state != FlowState::Foreign;
+  result_.retained_count += is_retained;
+  return !is_retained;
+}
+
+void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
+  if (range != nullptr) {
+    ++range->survey.record_count;
+    range->survey.used_ports.set(flow.public_port % range->survey.used_ports.size());
+  }
+  const flow::VmState& state = tables_.get_state();
+  const flow::Key key = flow.get_key(flow::Direction::Inbound);
+  GroupCounts& group = groups_[flow::compute_destination_hash(key, state.hash_seed)
+                                   .get_bucket_index(static_cast<std::uint32_t>(groups_.size()))];
+  group.tuple_count += !key.is_dns();
+  group.busy_count += flow::rate_record(flow.control, state, start_ms_) == flow::kUnusable;
+  if (std::max(group.tuple_count, group.busy_count) >
+      std::max(result_.tuple_count, result_.busy_count)) {
+    result_.is_tcp_busiest = flow.protocol == IpProtocol::Tcp;
+  }
+  result_.tuple_count = std::max(result_.tuple_count, group.tuple_count);
+  result_.busy_count = std::max(result_.busy_count, group.busy_count);
+}
+
+void Sweep::finish_sweep() {
+  is_running_ = false;
+  groups_ = std::vector<GroupCounts>();
+  tables_.get_state().swept_ns = start_ns_;
+  for (auto& [lease_id, range] : ports_.get_ranges()) {
+    range.record_count = range.survey.record_count;
+    range.used_port_count = static_cast<std::uint32_t>(range.survey.used_ports.count());
+    range.is_idle = range.survey.has_stayed_closed && range.record_count == 0;
+    range.credited_totals = range.survey.totals;
+  }
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "agent/nat/port_pool.h"
+
+namespace blocknat::nat {
+
+/// What a complete sweep has found.
+struct SweepResult {
+  /// Toward the busiest destination: the tuples with a record, and those that cannot be reused.
+  std::uint32_t tuple_count = 0;
+  std::uint32_t busy_count = 0;
+  bool is_tcp_busiest = false;
+  /// Records whose hold has ended, and that remain because their peer may be in TIME_WAIT.
+  std::uint32_t retained_count = 0;
+};
+
+/// Goes through one VM's tables in slices. It ends the flows that have timed out or lost their
+/// guest or lease, removes the records whose holds have ended, and finds the idle ranges.
+class Sweep {
+ public:
+  struct Settings {
+    /// Where resets for the VM go.
+    std::uint64_t port_handle = 0;
+    /// The guest that is behind that port.
+    std::optional<std::uint8_t> guest_epoch;
+    /// Release spare blocks although a peer may still be in TIME_WAIT.
+    bool is_prompt = false;
+  };
+
+  Sweep(HostServices& host, const FlowTables& tables, PortPool& ports)
+      : host_(host), tables_(tables), ports_(ports) {}
+
+  bool is_running() const { return is_running_; }
+  /// Starts from the beginning, also if a sweep is running. The tables must not change until it ends.
+  void start_sweep();
+  void cancel_sweep() { is_running_ = false; }
+  /// Sweeps up to `bucket_count` buckets. Returns the result if that completes the sweep.
+  std::optional<SweepResult> sweep_buckets(std::uint32_t bucket_count, const Settings& settings);
+
+ private:
+  struct GroupCounts {
+    std::uint32_t tuple_count = 0;
+    std::uint32_t busy_count = 0;
+  };
+
+  /// Each returns false if the record has changed meanwhile.
+  bool sweep_record(flow::Context& context, const Settings& settings);
+  bool end_flow(flow::Context& context, flow::Control control, FlowEvent event,
+                const Settings& settings);
+  std::optional<FlowEvent> find_end_event(const flow::Flow& flow, flow::Control control,
+                                          const OwnedRange* range) const;
+  bool has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
+                   const Settings& settings);
+  void count_record(const flow::Flow& flow, OwnedRange* range);
+  void finish_sweep();
+
+  HostServices& host_;
+  const FlowTables& tables_;
+  PortPool& ports_;
+  bool is_running_ = false;
+  /// Counts the buckets of table 0, then those of table 1.
+  std::uint32_t next_bucket_ = 0;
+  std::uint64_t start_ns_ = 0;
+  std::uint32_t start_ms_ = 0;
+  std::vector<GroupCounts> groups_;
+  SweepResult result_;
+};
+
+}  // namespace blocknat::nat

@@ -1,0 +1,266 @@
+#include "agent/nat/translator.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/flow/table.h"
+#include "agent/nat/vm.h"
+#include "base/check.h"
+
+namespace blocknat::nat {
+namespace {
+
+/// After this many VMs, packets get their turn.
+constexpr std::size_t kMaxVmsPerTimeout = 8;
+
+}  // namespace
+
+Translator::Translator(const TranslatorOptions& options, TableStore& store, TranslatorSink& sink,
+                       MonotonicTime current_time)
+    : host_(options, store, sink, current_time), vms_(1), leases_(host_) {
+  BLOCKNAT_CHECK(std::min(options.tunnel_mtu, options.vm_mtu) >= kMaxUnfragmentedLength,
+                 "tunnel_mtu={} vm_mtu={}", options.tunnel_mtu, options.vm_mtu);
+  for (const VmIndex vm_index : store.list_vms()) {
+    Vm& vm = insert_vm(vm_index, *store.find_state(vm_index));
+    vms_by_id_[vm.get_id()] = &vm;
+    is_recovering_ = true;
+  }
+}
+
+Translator::~Translator() = default;
+
+void Translator::finish_recovery(MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  for (const std::unique_ptr<Vm>& vm : vms_) {
+    if (vm != nullptr && !vm->has_guest()) {
+      vm->detach_guest();
+    }
+  }
+  host_.store.finish_recovery();
+  is_recovering_ = false;
+  request_evaluations(current_time);
+}
+
+Status Translator::import_flows(VmId vm_id, std::span<const flow::Flow> flows,
+                                MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  Vm* const vm = find_vm(vm_id);
+  if (vm == nullptr) {
+    return make_error("attachment_id={} has flows but is not attached", vm_id.get_value());
+  }
+  return vm->import_flows(flows);
+}
+
+Vm* Translator::find_vm(VmId vm_id) const {
+  const auto entry = vms_by_id_.find(vm_id);
+  return entry != vms_by_id_.end() ? entry->second : nullptr;
+}
+
+Vm& Translator::insert_vm(VmIndex vm_index, flow::VmState& state) {
+  vms_.resize(std::max<std::size_t>(vms_.size(), vm_index + 1));
+  return *(vms_[vm_index] = std::make_unique<Vm>(host_, leases_, vm_index, state));
+}
+
+void Translator::destroy_vm(Vm& vm) {
+  vm.add_counters(host_.counters);
+  host_.counters.live_flow_count = host_.counters.held_tuple_count = 0;
+  leases_.remove_owner(vm);
+  vm.destroy_tables();
+  if (find_vm(vm.get_id()) == &vm) {
+    vms_by_id_.erase(vm.get_id());
+  }
+  vms_[vm.get_index()].reset();
+}
+
+void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  if (std::exchange(gateways_[config.id], config) == config) {
+    return;
+  }
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (vm->get_gateway_id() == config.id) {
+      vm->set_gateway(config);
+    }
+  }
+}
+
+void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  gateways_.erase(gateway_id);
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (vm->get_gateway_id() == gateway_id) {
+      vm->detach_guest();
+    }
+  }
+}
+
+void Translator::set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  if (Vm* const vm = find_vm(vm_id)) {
+    vm->set_pool_status(status);
+  }
+}
+
+void Translator::set_control_plane_reachable(bool is_reachable, MonotonicTime current_time) {
+  if (std::exchange(host_.is_control_plane_reachable, is_reachable) != is_reachable) {
+    request_evaluations(current_time);
+  }
+}
+
+void Translator::set_vm_leases_enabled(bool is_enabled, MonotonicTime current_time) {
+  if (std::exchange(host_.are_vm_leases_enabled, is_enabled) != is_enabled) {
+    request_evaluations(current_time);
+  }
+}
+
+void Translator::request_evaluations(MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    vm->request_evaluation();
+  }
+}
+
+Result<VmIndex> Translator::add_vm(const VmConfig& config, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  const auto gateway = gateways_.find(config.gateway_id);
+  if (gateway == gateways_.end() || !config.id.is_valid()) {
+    return make_error("attachment_id={} with gateway_id={} is invalid", config.id.get_value(),
+                      config.gateway_id.get_value());
+  }
+  Vm* vm = find_vm(config.id);
+  if (vm != nullptr && vm->get_gateway_id() == config.gateway_id) {
+    vm->attach_guest(config, gateway->second);
+    return vm->get_index();
+  }
+  if (vm != nullptr) {
+    vm->detach_guest();
+  }
+  const auto free_index = std::find(vms_.begin() + 1, vms_.end(), nullptr) - vms_.begin();
+  flow::VmState* const state =
+      free_index < UINT16_MAX ? host_.store.find_state(static_cast<VmIndex>(free_index)) : nullptr;
+  if (state == nullptr) {
+    return make_error("the host has its limit of {} VMs, counting removed ones with held ports",
+                      free_index - 1);
+  }
+  vm = vms_by_id_[config.id] = &insert_vm(static_cast<VmIndex>(free_index), *state);
+  vm->attach_guest(config, gateway->second);
+  leases_.offer_all_leases(*vm);
+  return vm->get_index();
+}
+
+void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  if (Vm* const vm = find_vm(vm_id)) {
+    vm->detach_guest();
+  }
+}
+
+void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  const auto gateway = gateways_.find(config.gateway_id);
+  Lease* const lease =
+      leases_.add_lease(config, gateway != gateways_.end() ? gateway->second : GatewayConfig{});
+  if (lease == nullptr) {
+    return;
+  }
+  if (lease->is_shared()) {
+    for (const auto& [vm_id, vm] : vms_by_id_) {
+      leases_.offer_lease(*lease, *vm);
+    }
+  }
+  for (const VmId vm_id : config.vm_ids) {
+    if (Vm* const vm = find_vm(vm_id)) {
+      leases_.offer_lease(*lease, *vm);
+    }
+  }
+}
+
+void Translator::withdraw_lease(LeaseId lease_id, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  if (Lease* const lease = leases_.find_lease(lease_id)) {
+    leases_.withdraw_lease(*lease);
+  }
+}
+
+void Translator::restart_probation(LeaseId lease_id, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  if (Lease* const lease = leases_.find_lease(lease_id);
+      lease != nullptr && lease->is_in_probation()) {
+    lease->restart_probation(host_.outages);
+  }
+}
+
+std::vector<VmDemand> Translator::take_demands() {
+  host_.has_control_update = false;
+  std::vector<VmDemand> demands;
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (vm->has_guest() && vm->get_demand().vm_id.is_valid()) {
+      demands.push_back(vm->get_demand());
+    }
+  }
+  return demands;
+}
+
+void Translator::set_borders_reachable(bool is_reachable, MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  host_.outages.set_borders_reachable(is_reachable);
+}
+
+void Translator::set_address_reachable(Ipv4Address address, bool is_reachable,
+                                       MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  host_.outages.set_address_reachable(address, is_reachable);
+}
+
+void Translator::record_inbound_loss(Duration duration, MonotonicTime current_time,
+                                     std::optional<Ipv4Address> address) {
+  host_.advance_time(current_time);
+  host_.outages.record_loss(duration, address);
+}
+
+void Translator::poll_signals(MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (flow::load_shared(vm->get_tables().get_state().has_signal) != 0) {
+      vm->request_evaluation();
+    }
+  }
+}
+
+void Translator::report_flow_event(VmIndex vm_index, FlowEvent event, const flow::Flow& flow) {
+  if (Vm* const vm = find_vm(vm_index)) {
+    vm->handle_flow_event(event, flow);
+  }
+}
+
+void Translator::handle_timeout(MonotonicTime current_time) {
+  host_.advance_time(current_time);
+  host_.next_deadline = kNoDeadline;
+  host_.discard_expired_fragments();
+  if (is_recovering_) {
+    return;
+  }
+  std::size_t served_count = 0;
+  const std::size_t first_index = next_vm_index_;
+  for (std::size_t offset = 0; offset < vms_.size(); ++offset) {
+    const std::size_t index = (first_index + offset) % vms_.size();
+    Vm* const vm = vms_[index].get();
+    if (vm == nullptr) {
+      continue;
+    }
+    if (vm->get_next_deadline() <= host_.current_time && served_count < kMaxVmsPerTimeout) {
+      ++served_count;
+      next_vm_index_ = index + 1;
+      vm->handle_timeout();
+      if (vm->is_finished()) {
+        destroy_vm(*vm);
+        continue;
+      }
+    }
+    host_.request_timeout(vm->get_next_deadline());
+  }
+  leases_.release_unowned_leases();
+  host_.next_deadline = std::max(host_.next_deadline, host_.current_time + kSliceInterval);
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,90 @@
+// The read-only queries of Translator.
+
+#include <algorithm>
+
+#include "agent/flow/table.h"
+#include "agent/nat/translator.h"
+#include "agent/nat/vm.h"
+
+namespace blocknat::nat {
+
+TranslatorCounters Translator::get_counters() const {
+  TranslatorCounters counters = host_.counters;
+  counters.drops[DropReason::IncompleteDatagram] = host_.outbound_fragments.get_discarded_count() +
+                                                   host_.inbound_fragments.get_discarded_count();
+  for (const std::unique_ptr<Vm>& vm : vms_) {
+    if (vm != nullptr) {
+      vm->add_counters(counters);
+    }
+  }
+  return counters;
+}
+
+std::vector<VmStatus> Translator::list_vms() const {
+  std::vector<VmStatus> statuses;
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (vm->has_guest()) {
+      statuses.push_back(vm->get_status());
+    }
+  }
+  return statuses;
+}
+
+std::vector<PortUsage> Translator::list_port_usage() const {
+  std::map<GatewayId, PortUsage> usages;
+  for (const auto& [gateway_id, gateway] : gateways_) {
+    usages[gateway_id];
+  }
+  for (const LeaseConfig& lease : leases_.list_leases()) {
+    usages[lease.gateway_id].leased_port_count += lease.port_count;
+  }
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    for (const auto& [lease_id, range] : vm->get_ports().get_ranges()) {
+      usages[vm->get_gateway_id()].used_port_count += range.used_port_count;
+    }
+  }
+  std::vector<PortUsage> list;
+  for (const auto& [gateway_id, usage] : usages) {
+    list.push_back({gateway_id, usage.leased_port_count,
+                    std::min(usage.used_port_count, usage.leased_port_count)});
+  }
+  return list;
+}
+
+std::vector<DestinationUsage> Translator::list_destination_usage() const {
+  std::vector<DestinationUsage> usages;
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (vm->has_guest()) {
+      vm->add_destination_usage(usages);
+    }
+  }
+  return usages;
+}
+
+void Translator::visit_flows(const std::function<bool(const FlowInfo&)>& visit) const {
+  for (const auto& [vm_id, vm] : vms_by_id_) {
+    if (!vm->visit_flows(visit)) {
+      return;
+    }
+  }
+}
+
+bool Translator::is_flow_unanswered(LeaseId lease_id, std::span<const std::uint8_t> packet) const {
+  const Lease* const lease = leases_.find_lease(lease_id);
+  ParsedPacket parsed;
+  return lease != nullptr && parse_packet(packet, parsed) == ParseStatus::Ok &&
+         std::ranges::any_of(lease->owners, [&](const Lease::Owner& owner) {
+           const flow::VmState& state = owner.vm->get_tables().get_state();
+           flow::Context context = owner.vm->get_tables().make_context();
+           context.key = make_key(flow::Direction::Outbound, parsed);
+           const flow::Control& control = context.flow.control;
+           return flow::find_flow<flow::Direction::Inbound>(context, state) &&
+                  control.state == FlowState::Opening && control.guest_epoch == state.guest_epoch;
+         });
+}
+
+std::size_t Translator::get_memory_usage() const {
+  return static_cast<std::size_t>(host_.bucket_count) * sizeof(flow::Bucket);
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,225 @@
+// The methods of Vm that apply its declaration and its leases.
+
+#include "agent/nat/vm.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "agent/flow/table.h"
+
+namespace blocknat::nat {
+namespace {
+
+/// No spare block is released this soon after a grant, which bounds the rate of grants and releases
+/// while the control plane acts on an older demand.
+constexpr Duration kGrantRetention = 200ms;
+/// A guest that is removed gets resets for the flows in this many buckets.
+constexpr std::uint32_t kDetachBucketCount = 2048;
+constexpr std::uint8_t kGuestEpochCount = 16;
+/// Stray packets add no record to a table that has this many.
+constexpr std::int32_t kMaxRecordsForStrays = 65536;
+
+std::int32_t to_timeout_ms(Duration timeout) {
+  return static_cast<std::int32_t>(to_milliseconds(timeout));
+}
+
+/// Returns the number of elements copied.
+template <typename Element, std::size_t Capacity>
+std::uint8_t copy_elements(const std::vector<Element>& source, Element (&destination)[Capacity]) {
+  const std::size_t count = std::min(source.size(), Capacity);
+  std::copy_n(source.begin(), count, destination);
+  return static_cast<std::uint8_t>(count);
+}
+
+}  // namespace
+
+Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& state)
+    : host_(host),
+      tables_(host, index, state, *this),
+      config_{.id = VmId(state.vm_id),
+              .gateway_id = GatewayId(state.gateway_id),
+              .address = Ipv4Address(state.address)},
+      index_(index),
+      leases_(leases),
+      ports_(tables_),
+      sweep_(host, tables_, ports_),
+      planner_(ports_.get_open_count(), host.current_time),
+      demand_count_(state.demand_count),
+      identification_count_(state.identification_count) {
+  if (state.vm_id == 0) {
+    state = {};
+    state.hash_seed = host.random();
+    state.swept_ns = host.get_time_ns();
+    return;
+  }
+  gateway_.block_size = 1U << state.block_size_log2;
+  gateway_.reuse_delay = state.reuse_delay_ms * 1ms;
+  downtime_ = std::max(host.current_time - MonotonicTime(Duration(state.swept_ns)), 0ns);
+  request_sweep();
+}
+
+void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
+  flow::VmState& state = get_state();
+  if (state.is_attached && state.address != config.address.get_value()) {
+    detach_guest();
+  }
+  if (config.additional_prefixes != config_.additional_prefixes ||
+      config.is_suspended != config_.is_suspended) {
+    request_sweep();
+  }
+  config_ = config;
+  host_.attached_vm_count += !std::exchange(has_guest_, true);
+  state.address = config.address.get_value();
+  state.is_suspended = config.is_suspended;
+  flow::store_shared(state.prefix_count, copy_elements(config.additional_prefixes, state.prefixes));
+  state.gateway_id = config.gateway_id.get_value();
+  set_gateway(gateway);
+  flow::store_shared(state.vm_id, config.id.get_value());
+  flow::store_shared(state.is_attached, true);
+  if (tables_.get_total_bucket_count() == 0) {
+    resize_table();
+  }
+}
+
+void Vm::detach_guest() {
+  flow::VmState& state = get_state();
+  if (!state.is_attached) {
+    return;
+  }
+  const Sweep::Settings settings = get_sweep_settings();
+  flow::store_shared(state.is_attached, false);
+  flow::store_shared(state.guest_epoch, (state.guest_epoch + 1) % kGuestEpochCount);
+  host_.attached_vm_count -= std::exchange(has_guest_, false);
+  process_pending_packets(false);
+  sweep_.start_sweep();
+  sweep_.sweep_buckets(kDetachBucketCount, settings);
+  request_sweep();
+}
+
+void Vm::set_gateway(const GatewayConfig& gateway) {
+  if (gateway != gateway_) {
+    request_sweep();
+  }
+  gateway_ = gateway;
+  flow::VmState& state = get_state();
+  state.timeouts = {to_timeout_ms(gateway.tcp_established_timeout),
+                    to_timeout_ms(gateway.tcp_transitory_timeout),
+                    to_timeout_ms(gateway.udp_timeout), to_timeout_ms(gateway.icmp_timeout)};
+  state.reuse_delay_ms = static_cast<std::uint32_t>(to_milliseconds(gateway.reuse_delay));
+  state.block_size_log2 = static_cast<std::uint8_t>(std::countr_zero(gateway.block_size));
+  state.has_flow_log = gateway.flow_log;
+  const std::uint32_t rate = gateway.max_connection_rate_per_vm;
+  state.connection_interval_ns = rate != 0 ? static_cast<std::uint32_t>(1s / 1ns) / rate : 0;
+  flow::store_shared(state.denied_destination_count,
+                     copy_elements(gateway.denied_destinations, state.denied_destinations));
+  update_flow_limit();
+  request_evaluation();
+}
+
+void Vm::set_pool_status(const PoolStatus& status) {
+  if (std::exchange(pool_status_, status) != status) {
+    request_evaluation();
+  }
+}
+
+Status Vm::import_flows(std::span<const flow::Flow> flows) {
+  flow::VmState& state = get_state();
+  const auto wait_for_table = [&]() -> Status {
+    while (tables_.is_creating()) {
+      BLOCKNAT_RETURN_IF_ERROR(tables_.finish_creation());
+      host_.store.wait_for_tables();
+    }
+    while (tables_.is_moving() && !tables_.move_flows()) {
+    }
+    return {};
+  };
+  sweep_.cancel_sweep();
+  BLOCKNAT_RETURN_IF_ERROR(wait_for_table());
+  // At a quarter of its capacity, no bucket overflows.
+  const std::size_t bucket_count = (state.record_count + flows.size()) * 4 / flow::kFlowsPerBucket;
+  if (bucket_count >= state.tables.bucket_count && !tables_.is_moving()) {
+    tables_.start_resize(std::min<std::size_t>(bucket_count + 1, flow::kMaxBucketCount));
+    BLOCKNAT_RETURN_IF_ERROR(wait_for_table());
+  }
+  flow::Context context = tables_.make_context();
+  for (const flow::Flow& imported : flows) {
+    context.flow = imported;
+    flow::Control control = imported.control;
+    control.guest_epoch = state.guest_epoch;
+    if (flow::find_public_key(context, state) != flow::kNoSlot) {
+      continue;
+    }
+    if (FlowTables::insert_flow(context, control) == flow::kNoSlot) {
+      return make_error("the table of attachment_id={} has no room for flow_count={}",
+                        config_.id.get_value(), flows.size());
+    }
+    flow::add_shared(state.live_count, flow::is_live(control.state));
+  }
+  request_sweep();
+  return {};
+}
+
+bool Vm::is_finished() const {
+  return !get_state().is_attached && !sweep_.is_running() &&
+         std::ranges::all_of(ports_.get_ranges(),
+                             [](const auto& entry) { return entry.second.is_idle; }) &&
+         sweep_result_.tuple_count + sweep_result_.busy_count == 0;
+}
+
+void Vm::destroy_tables() {
+  host_.live_flow_count -= live_count_;
+  tables_.destroy_tables();
+}
+
+void Vm::add_range(Lease& lease, flow::PortSpan ports) {
+  OwnedRange& range = ports_.add_range(lease, ports);
+  range.survey.totals = range.credited_totals = host_.outages.get_totals(lease.config.address);
+  range.credited_totals.outage -= downtime_;
+  planner_.record_grant();
+  release_time_ = host_.current_time + kGrantRetention;
+  request_evaluation();
+}
+
+void Vm::handle_lease_change() {
+  ports_.invalidate_selection();
+  request_evaluation();
+}
+
+void Vm::handle_withdrawal() {
+  handle_lease_change();
+  request_sweep();
+}
+
+bool Vm::can_release(const Lease& lease) const {
+  if (!ports_.get_range(lease.config.id).is_idle) {
+    return false;
+  }
+  if (!lease.is_active() || !has_guest_) {
+    return true;
+  }
+  // A block that is released while the control plane is down could not be replaced. A spare block
+  // completes its probation, which spares its next holder.
+  return host_.is_control_plane_reachable && host_.current_time >= release_time_ &&
+         (!lease.is_in_probation() || ports_.get_active_count() > get_block_limit());
+}
+
+bool Vm::add_foreign_tuple(LeaseId lease_id, const flow::Key& key) {
+  flow::VmState& state = get_state();
+  flow::Context context = tables_.make_context();
+  flow::set_public_key(context.flow, key);
+  context.flow.lease_id = lease_id.get_value();
+  request_evaluation();
+  return state.tables.bucket_count != 0 && !tables_.is_moving() &&
+         state.record_count - state.live_count < kMaxRecordsForStrays &&
+         flow::find_public_key(context, state) == flow::kNoSlot &&
+         FlowTables::insert_flow(context, {.time_ms = context.get_time_ms(),
+                                           .state = FlowState::Foreign}) != flow::kNoSlot;
+}
+
+Sweep::Settings Vm::get_sweep_settings() const {
+  return {.port_handle = config_.port_handle,
+          .guest_epoch = has_guest_ ? std::optional(get_state().guest_epoch) : std::nullopt,
+          .is_prompt = pool_status_.is_under_pressure || pool_status_.block_limit != kNoBlockLimit};
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "agent/nat/demand_planner.h"
+#include "agent/nat/sweep.h"
+#include "base/token_bucket.h"
+#include "packet/build.h"
+
+namespace blocknat::nat {
+
+/// One VM's share of a Translator: its tables, its ports and its waiting packets. It outlasts its
+/// guest until the holds have ended.
+class Vm final : public flow::FlowListener {
+ public:
+  /// Adopts `state` if that has a `vm_id`.
+  Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& state);
+
+  // Configuration (vm.cpp).
+  void attach_guest(const VmConfig& config, const GatewayConfig& gateway);
+  /// Ends the guest's flows.
+  void detach_guest();
+  void set_gateway(const GatewayConfig& gateway);
+  void set_pool_status(const PoolStatus& status);
+  Status import_flows(std::span<const flow::Flow> flows);
+  /// Returns true if the VM has no guest and no record.
+  bool is_finished() const;
+  void destroy_tables();
+
+  // For LeaseTable (vm.cpp).
+  void add_range(Lease& lease, flow::PortSpan ports);
+  void remove_range(LeaseId lease_id) { ports_.remove_range(lease_id); }
+  void handle_lease_change();
+  void handle_withdrawal();
+  bool can_release(const Lease& lease) const;
+  /// Keeps every flow from the tuple in `key` (S11). Returns false if it cannot.
+  bool add_foreign_tuple(LeaseId lease_id, const flow::Key& key);
+
+  // Periodic work (vm_maintenance.cpp).
+  void request_evaluation();
+  /// Does a bounded slice of the work that is due.
+  void handle_timeout();
+  MonotonicTime get_next_deadline() const { return std::min(evaluation_deadline_, sweep_deadline_); }
+  const VmDemand& get_demand() const { return demand_; }
+
+  // Packets (vm_outbound.cpp and vm_inbound.cpp).
+  /// Returns true if the packet opened a flow.
+  bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
+  void reject_protocol(const Packet& packet, const ParsedPacket& parsed);
+  /// Returns false if the VM has no record of the packet's tuple under its lease.
+  bool translate_inbound(Packet& packet, const ParsedPacket& parsed);
+  /// `quoted` is the packet that the ICMP error quotes. Returns false if that has no live flow.
+  bool translate_inbound_error(Packet& packet, const ParsedPacket& parsed,
+                               const ParsedPacket& quoted);
+
+  // Queries (vm_status.cpp).
+  VmId get_id() const { return config_.id; }
+  GatewayId get_gateway_id() const { return config_.gateway_id; }
+  VmIndex get_index() const { return index_; }
+  /// False for an inherited VM until it is declared again.
+  bool has_guest() const { return has_guest_; }
+  const FlowTables& get_tables() const { return tables_; }
+  const PortPool& get_ports() const { return ports_; }
+  VmStatus get_status() const;
+  /// Adds the counters that the kernel shares.
+  void add_counters(TranslatorCounters& counters) const;
+  void add_destination_usage(std::vector<DestinationUsage>& usages) const;
+  /// Returns false as soon as `visit` does.
+  bool visit_flows(const std::function<bool(const FlowInfo&)>& visit) const;
+
+  void handle_flow_event(FlowEvent event, const flow::Flow& flow) override;
+  void handle_signal() override { request_evaluation(); }
+
+ private:
+  /// A first packet that waits for a port or for a larger table.
+  struct PendingPacket {
+    MonotonicTime deadline;
+    ParsedPacket parsed;
+    bool needs_space = false;
+    std::vector<std::uint8_t> bytes;
+  };
+  enum class Outcome : std::uint8_t { Handled, Opened, NeedsPort, NeedsSpace };
+
+  flow::VmState& get_state() const { return tables_.get_state(); }
+  void request_sweep();
+  Sweep::Settings get_sweep_settings() const;
+
+  void advance_sweep();
+  void evaluate_needs();
+  PortCensus take_census();
+  void update_demand();
+  std::uint32_t get_block_limit() const;
+  void release_idle_leases();
+  void resize_table();
+  std::uint32_t choose_bucket_count() const;
+  void update_flow_limit();
+  void schedule_work();
+
+  Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
+  Outcome open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
+                    bool is_overloaded);
+  flow::OpenResult search_all_ports(flow::Context& context);
+  bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
+  void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
+  void translate_outbound_fragment(const Packet& fragment);
+  void finish_outbound(const flow::Context& context, Packet& packet);
+  void send_error(const Packet& packet, IcmpErrorFields fields);
+  void refuse_packet(std::span<const std::uint8_t> packet, const ParsedPacket& parsed,
+                     RefusalReason reason);
+  void queue_packet(const Packet& packet, const ParsedPacket& parsed, bool needs_space);
+  /// Refuses the waiting packets that have no prospect. With `should_retry`, it tries each first.
+  void process_pending_packets(bool should_retry);
+  std::optional<RefusalReason> find_obstacle(const PendingPacket& pending) const;
+
+  void finish_inbound(Packet& packet);
+  void record_stale_peer(flow::Context& context, const Packet& packet, const ParsedPacket& parsed);
+  bool acquire_remote_error_token();
+  FlowInfo describe_flow(const flow::Flow& flow) const;
+
+  HostServices& host_;
+  FlowTables tables_;
+  VmConfig config_;
+  VmIndex index_;
+  bool has_guest_ = false;
+  LeaseTable& leases_;
+  PortPool ports_;
+  Sweep sweep_;
+  DemandPlanner planner_;
+  GatewayConfig gateway_;
+  PoolStatus pool_status_;
+  VmDemand demand_;
+  SweepResult sweep_result_;
+
+  MonotonicTime evaluation_deadline_ = kNoDeadline;
+  MonotonicTime sweep_deadline_ = kNoDeadline;
+  /// The earliest times at which a spare block is released, all ports are searched, a resize starts
+  /// and waiting packets are tried again.
+  MonotonicTime release_time_;
+  MonotonicTime search_time_;
+  MonotonicTime resize_time_;
+  MonotonicTime retry_time_;
+  /// The values of VmState's counters at the last census.
+  std::uint32_t demand_count_;
+  std::uint32_t identification_count_;
+  std::int32_t live_count_ = 0;
+  std::uint32_t fragmented_count_ = 0;
+  /// The time before this agent started for which the inherited records have no credit yet.
+  Duration downtime_{};
+
+  std::list<PendingPacket> pending_packets_;
+  std::uint32_t pending_cost_ = 0;
+  TokenBucket remote_error_limiter_;
+};
+
+/// Returns the key under which the flow code knows a TCP, UDP or ICMP echo packet.
+constexpr flow::Key make_key(flow::Direction direction, const ParsedPacket& parsed) {
+  const bool is_outbound = direction == flow::Direction::Outbound;
+  const Endpoint local = is_outbound ? parsed.source : parsed.destination;
+  const Endpoint remote = is_outbound ? parsed.destination : parsed.source;
+  return {local.address.get_value(), remote.address.get_value(), local.port, remote.port,
+          parsed.protocol};
+}
+
+}  // namespace blocknat::nat

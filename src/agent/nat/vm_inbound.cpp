@@ -1,0 +1,130 @@
+// The methods of Vm that translate or answer the packets for its ports.
+
+#include "agent/nat/error_replies.h"
+#include "agent/nat/packet_rewrite.h"
+
+namespace blocknat::nat {
+namespace {
+
+constexpr flow::Direction kInbound = flow::Direction::Inbound;
+constexpr std::uint32_t kRemoteErrorsPerSecond = 1000;
+
+}  // namespace
+
+bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
+  flow::Context context = tables_.make_context();
+  read_packet<kInbound>(context, packet, parsed);
+  if (view_header<Ipv4Header>(packet.data).ttl <= 1 &&
+      flow::find_flow<kInbound>(context, get_state()) &&
+      flow::is_forwarding(context.flow.control.state)) [[unlikely]] {
+    host_.count_drop(DropReason::TtlExpired);
+    if (acquire_remote_error_token()) {
+      send_error_to_remote(host_.sink, packet,
+                           {.source = parsed.destination.address, .type = IcmpType::TimeExceeded});
+    }
+    return true;
+  }
+  switch (flow::track_packet<kInbound>(context, get_state())) {
+    [[likely]] case flow::Verdict::Forward:
+      rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
+      finish_inbound(packet);
+      break;
+    case flow::Verdict::NoFlow:
+    case flow::Verdict::LeaseMismatch:
+      return false;
+    case flow::Verdict::Held:
+      host_.count_drop(DropReason::HeldTuple);
+      // A peer that keeps sending would keep the block. A SYN is never answered (RFC 5382, REQ-4).
+      if (!flow::is_initial_syn(context.segment.flags) && acquire_remote_error_token()) {
+        reject_remote_packet(host_.sink, packet, parsed);
+      }
+      break;
+    case flow::Verdict::StaleConnection:
+      record_stale_peer(context, packet, parsed);
+      [[fallthrough]];
+    case flow::Verdict::OutOfWindow:
+      host_.count_drop(DropReason::TcpOutOfWindow);
+      break;
+    case flow::Verdict::Expired:
+    case flow::Verdict::Contended:
+      host_.count_drop(DropReason::FlowContended);
+      break;
+  }
+  return true;
+}
+
+/// The reset clears the peer's earlier connection. If the peer ignores it (RFC 1337), the VM's next
+/// SYN is shifted past that connection.
+void Vm::record_stale_peer(flow::Context& context, const Packet& packet,
+                           const ParsedPacket& parsed) {
+  if (!acquire_remote_error_token()) {
+    return;
+  }
+  reject_remote_packet(host_.sink, packet, parsed);
+  flow::Control control = context.flow.control;
+  if (control.state != FlowState::Opening || (control.flags & flow::kHasStalePeer) ||
+      context.segment.end != context.segment.sequence) {
+    return;
+  }
+  const std::uint8_t* const header = packet.data + parsed.ip_header_length;
+  const TcpOptions options = read_tcp_options(
+      header, find_tcp_options(header, view_header<TcpHeader>(header).get_header_length()));
+  flow::Flow& record = *flow::find_record(context, context.slot);
+  control.flags |= flow::kHasStalePeer;
+  if (flow::commit_control(context, record, control)) {
+    flow::store_shared(record.vm_timestamp, options.echoed_timestamp >> 16);
+    flow::replace_shared(record.remote_end, 0U, context.segment.acknowledgment);
+    request_syn_retransmission(host_.sink, config_.port_handle, context.flow);
+  }
+}
+
+/// An ICMP error neither refreshes nor ends its flow (RFC 5508, REQ-6).
+bool Vm::translate_inbound_error(Packet& packet, const ParsedPacket& parsed,
+                                 const ParsedPacket& quoted) {
+  // The quoted packet travelled in the opposite direction.
+  flow::Context context = tables_.make_context();
+  context.key = make_key(flow::Direction::Outbound, quoted);
+  const flow::Flow& flow = context.flow;
+  if (quoted.kind == PacketKind::EchoReply || !flow::find_flow<kInbound>(context, get_state()) ||
+      !flow::is_open(flow.control.state) || flow.control.guest_epoch != get_state().guest_epoch ||
+      flow.lease_id != packet.lease_id.get_value()) {
+    return false;
+  }
+  if (quoted.kind == PacketKind::Tcp &&
+      !is_sequence_between(read_quoted_sequence(packet.data, parsed, quoted),
+                           flow.remote_acknowledgment - 1, flow.vm_end)) {
+    host_.count_drop(DropReason::TcpOutOfWindow);
+  } else if (view_header<Ipv4Header>(packet.data).ttl <= 1) {
+    host_.count_drop(DropReason::TtlExpired);
+  } else {
+    rewrite_icmp_error(packet.get_bytes(), parsed, quoted, EndpointRole::Destination,
+                       get_translated_endpoint(kInbound, flow), -flow::get_tcp_shift(flow));
+    finish_inbound(packet);
+  }
+  return true;
+}
+
+void Vm::finish_inbound(Packet& packet) {
+  if (!has_guest_) [[unlikely]] {
+    host_.count_drop(DropReason::UnknownVm);
+    return;
+  }
+  packet.vm_index = index_;
+  packet.port_handle = config_.port_handle;
+  ++host_.counters.inbound_packets;
+  host_.counters.inbound_bytes += packet.length;
+  flow::count_traffic(get_state(), kInbound, 0, 1, packet.length);
+  packet.should_forward = packet.length <= host_.options.vm_mtu ||
+                          view_header<Ipv4Header>(packet.data).has_dont_fragment();
+  if (!packet.should_forward) {
+    fragment_packet(packet.get_bytes(), host_.options.vm_mtu,
+                    [&](auto fragment) { host_.sink.send_to_vm(packet.port_handle, fragment); });
+  }
+}
+
+bool Vm::acquire_remote_error_token() {
+  return remote_error_limiter_.try_consume_token(
+      host_.current_time, TokenRate::from_tokens_per_second(kRemoteErrorsPerSecond));
+}
+
+}  // namespace blocknat::nat

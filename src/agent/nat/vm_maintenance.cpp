@@ -1,0 +1,272 @@
+// The methods of Vm that keep its table and its ports in proportion to its traffic.
+
+#include <algorithm>
+#include <bit>
+
+#include "agent/flow/shared_memory.h"
+#include "agent/nat/vm.h"
+
+namespace blocknat::nat {
+namespace {
+
+constexpr std::uint32_t kSweptBucketsPerSlice = 256;
+constexpr Duration kMinSweepInterval = 20ms;
+constexpr Duration kMaxSweepInterval = 2s;
+constexpr Duration kPressureSweepInterval = 200ms;
+/// Sweeps take about a twentieth of a CPU at most.
+constexpr Duration kMinSweepIntervalPerBucket = 4us;
+constexpr Duration kCreationPollInterval = 1ms;
+constexpr Duration kResizeRetryInterval = 1s;
+constexpr Duration kPendingRetryInterval = 20ms;
+constexpr std::size_t kMaxReleasesPerEvaluation = 512;
+
+constexpr std::int64_t kGrowthPercent = 55;
+constexpr std::int64_t kShrinkPercent = 5;
+/// 2.4 GiB, for about 18 million records.
+constexpr std::int64_t kMaxHostBucketCount = std::int64_t{2} * flow::kMaxBucketCount;
+
+/// Returns what one VM may have of `limit`: 8 times what then remains for its neighbors.
+std::int64_t compute_share(std::int64_t limit, std::int64_t used_by_others,
+                           std::uint32_t vm_count) {
+  const std::int64_t remaining = std::max<std::int64_t>(limit - used_by_others, 0);
+  return vm_count > 1 ? (remaining * 8 + 8) / 9 : remaining;
+}
+
+}  // namespace
+
+void Vm::request_evaluation() {
+  evaluation_deadline_ = host_.current_time;
+  host_.request_timeout(host_.current_time);
+}
+
+void Vm::request_sweep() {
+  sweep_.cancel_sweep();
+  sweep_deadline_ = host_.current_time;
+  request_evaluation();
+}
+
+void Vm::handle_timeout() {
+  // A sweep can find a range idle only if the range was closed first.
+  if (host_.current_time >= evaluation_deadline_) {
+    evaluate_needs();
+  }
+  if (host_.current_time >= sweep_deadline_) {
+    advance_sweep();
+  }
+}
+
+void Vm::advance_sweep() {
+  sweep_deadline_ = host_.current_time + kSliceInterval;
+  if (!sweep_.is_running()) {
+    if (tables_.is_moving() && !tables_.move_flows()) {
+      return;
+    }
+    sweep_.start_sweep();
+  }
+  const std::optional<SweepResult> result =
+      sweep_.sweep_buckets(kSweptBucketsPerSlice, get_sweep_settings());
+  if (result) {
+    sweep_result_ = *result;
+    downtime_ = {};
+    flow::store_shared(get_state().peak_tuple_count, result->tuple_count);
+    sweep_deadline_ = kNoDeadline;
+    retry_time_ = {};
+    release_idle_leases();
+    evaluate_needs();
+  }
+}
+
+void Vm::evaluate_needs() {
+  flow::VmState& state = get_state();
+  ports_.end_probations(host_.outages);
+  // The selection first follows the leases, on which the plan depends.
+  bool has_changed = ports_.select_ranges(
+      std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_block_limit()),
+      gateway_.max_ports_per_vm);
+  if (has_changed && !pending_packets_.empty()) {
+    process_pending_packets(true);
+  }
+  update_demand();
+  resize_table();
+  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_block_limit()),
+                                     gateway_.max_ports_per_vm);
+  update_flow_limit();
+  if (!pending_packets_.empty()) {
+    const bool should_retry = has_changed || host_.current_time >= retry_time_;
+    retry_time_ = should_retry ? host_.current_time + kPendingRetryInterval : retry_time_;
+    process_pending_packets(should_retry);
+  }
+
+  const std::int64_t capacity = std::int64_t{state.tables.bucket_count} * flow::kFlowsPerBucket;
+  const std::int64_t growth_count = capacity * kGrowthPercent / 100;
+  const std::int32_t record_count = flow::load_shared(state.record_count);
+  // The first record starts the sweeps. Above the growth count, a resize is running or impossible.
+  flow::store_shared(state.record_threshold, record_count <= 0              ? 0
+                                             : record_count <= growth_count ? growth_count
+                                                                            : INT32_MAX);
+  flow::store_shared(state.demand_threshold, demand_count_ + planner_.get_event_allowance());
+  flow::replace_shared(state.has_signal, 1U, 0U);
+  schedule_work();
+}
+
+PortCensus Vm::take_census() {
+  flow::VmState& state = get_state();
+  const auto tuple_count =
+      static_cast<std::uint32_t>(std::max(flow::load_shared(state.peak_tuple_count), 0));
+  const std::uint32_t demand_count = flow::load_shared(state.demand_count);
+  const std::uint64_t dns_server_bits = flow::load_shared(state.dns_server_bits);
+  if (flow::load_shared(state.record_count) <= 0 || std::popcount(dns_server_bits) > 8) {
+    flow::store_shared(state.dns_server_bits, 0);
+  }
+  return {.tuple_count = tuple_count,
+          .busy_count = sweep_result_.busy_count + tuple_count -
+                        std::min(tuple_count, sweep_result_.tuple_count),
+          .is_tcp_busiest = sweep_result_.is_tcp_busiest,
+          .event_count = demand_count - std::exchange(demand_count_, demand_count),
+          .fragmented_count = std::exchange(fragmented_count_, 0),
+          .dns_server_count = static_cast<std::uint32_t>(std::popcount(dns_server_bits)),
+          .pending_count = static_cast<std::uint32_t>(
+              std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
+          .open_block_count = ports_.get_open_count(),
+          .active_block_count = ports_.get_active_count()};
+}
+
+void Vm::update_demand() {
+  VmDemand demand = planner_.plan_demand(take_census(), gateway_, pool_status_, host_.current_time);
+  if (!has_guest_) {
+    demand = {};
+  }
+  // While no block is ready for UDP, each further one only waits for its probation to end.
+  constexpr std::uint32_t kProbationFactor = 8;
+  const std::uint32_t ready_count = ports_.get_active_count() - ports_.get_probation_count();
+  if (pool_status_.lacks_ready_blocks && !demand.is_tcp_only) {
+    const std::uint32_t max_count =
+        std::max({ready_count + kProbationFactor * std::max(ready_count, 1U),
+                  to_block_count(gateway_.min_ports_per_vm, gateway_), demand.leased_block_count});
+    demand.desired_block_count = std::min(demand.desired_block_count, max_count);
+    demand.required_block_count = std::min(demand.required_block_count, max_count);
+  }
+  demand.vm_id = config_.id;
+  demand.gateway_id = config_.gateway_id;
+  // A demand that the blocks on hand satisfy, before and after, is no news to the control plane.
+  const bool is_unsatisfied = demand.desired_block_count > demand.leased_block_count ||
+                              demand_.desired_block_count > demand_.leased_block_count;
+  host_.has_control_update |= is_unsatisfied && demand != demand_;
+  demand_ = demand;
+}
+
+std::uint32_t Vm::get_block_limit() const {
+  const std::uint64_t light_port_count =
+      std::uint64_t{gateway_.min_ports_per_vm} + pool_status_.light_vm_ports;
+  return has_guest_ ? std::max(pool_status_.block_limit, to_block_count(light_port_count, gateway_))
+                    : 0;
+}
+
+void Vm::release_idle_leases() {
+  const std::uint32_t identification_count = flow::load_shared(get_state().identification_count);
+  const bool has_used_identifications =
+      std::exchange(identification_count_, identification_count) != identification_count;
+  if (!ports_.has_closed_range() && !has_used_identifications) {
+    return;
+  }
+  std::vector<Lease*> leases = ports_.list_leases();
+  std::size_t released_count = 0;
+  for (auto lease = leases.rbegin();
+       lease != leases.rend() && released_count < kMaxReleasesPerEvaluation; ++lease) {
+    if (has_used_identifications && !ports_.get_range((*lease)->config.id).is_idle) {
+      // A receiver may keep a fragment whose identification is one of the lease's ports.
+      (*lease)->extend_hold(host_.outages, gateway_.reuse_delay);
+    }
+    released_count += leases_.release_if_idle(**lease);
+  }
+}
+
+std::uint32_t Vm::choose_bucket_count() const {
+  const flow::VmState& state = get_state();
+  const std::int64_t bucket_count = state.tables.bucket_count;
+  const std::int64_t capacity = bucket_count * flow::kFlowsPerBucket;
+  const std::int64_t record_count =
+      flow::load_shared(state.record_count) + std::ssize(pending_packets_);
+  const std::int64_t range_count = std::min(demand_.desired_block_count, ports_.get_active_count());
+  constexpr std::int64_t kLargeRecordCount = 1 << 18;
+  const std::int64_t ideal_count =
+      std::max({record_count * (record_count < kLargeRecordCount ? 5 : 3) / flow::kFlowsPerBucket,
+                2 * range_count, std::int64_t{host_.options.min_bucket_count}});
+  if (record_count * 100 < capacity * kShrinkPercent && ideal_count * 2 <= bucket_count) {
+    return static_cast<std::uint32_t>(ideal_count);
+  }
+  const std::int64_t allowed_count = std::min(
+      {ideal_count, std::int64_t{flow::kMaxBucketCount},
+       std::max<std::int64_t>(compute_share(kMaxHostBucketCount, host_.bucket_count - bucket_count,
+                                            host_.attached_vm_count),
+                              host_.options.min_bucket_count)});
+  const bool needs_growth = bucket_count == 0 || range_count > bucket_count ||
+                            record_count * 100 > capacity * kGrowthPercent;
+  return static_cast<std::uint32_t>(
+      needs_growth && allowed_count * 2 >= bucket_count * 3 ? allowed_count : bucket_count);
+}
+
+void Vm::resize_table() {
+  if (!tables_.is_creating()) {
+    if (tables_.is_moving() || host_.current_time < resize_time_) {
+      return;
+    }
+    const std::uint32_t bucket_count = choose_bucket_count();
+    if (bucket_count == get_state().tables.bucket_count) {
+      return;
+    }
+    tables_.start_resize(bucket_count);
+  }
+  const Result<bool> is_finished = tables_.finish_creation();
+  if (!is_finished) {
+    resize_time_ = host_.current_time + kResizeRetryInterval;
+    host_.sink.report_error(is_finished.error());
+  } else if (*is_finished) {
+    ports_.invalidate_selection();
+    sweep_.cancel_sweep();
+    sweep_deadline_ = host_.current_time;
+    host_.request_timeout(sweep_deadline_);
+  }
+}
+
+void Vm::update_flow_limit() {
+  flow::VmState& state = get_state();
+  const std::int32_t live_count = flow::load_shared(state.live_count);
+  host_.live_flow_count += live_count - std::exchange(live_count_, live_count);
+  const std::int64_t share = compute_share(
+      host_.options.max_flows, host_.live_flow_count - live_count, host_.attached_vm_count);
+  const bool has_own_limit = gateway_.max_flows_per_vm != 0 && gateway_.max_flows_per_vm <= share;
+  state.flow_limit_reason =
+      has_own_limit ? RefusalReason::VmFlowLimit : RefusalReason::FlowTableFull;
+  state.max_live_count = static_cast<std::int32_t>(
+      has_own_limit ? gateway_.max_flows_per_vm : std::min<std::int64_t>(share, INT32_MAX));
+}
+
+void Vm::schedule_work() {
+  const MonotonicTime current_time = host_.current_time;
+  evaluation_deadline_ = tables_.is_creating()      ? current_time + kCreationPollInterval
+                         : pending_packets_.empty() ? kNoDeadline
+                                                    : retry_time_;
+  const flow::VmState& state = get_state();
+  const bool has_work = flow::load_shared(state.record_count) > 0 || planner_.is_decaying() ||
+                        ports_.has_closed_range() || ports_.get_probation_count() != 0 ||
+                        tables_.is_moving() || current_time < resize_time_ ||
+                        sweep_result_.tuple_count + sweep_result_.busy_count != 0;
+  if (has_work) {
+    const Duration shortest_timeout =
+        std::min({gateway_.tcp_established_timeout, gateway_.tcp_transitory_timeout,
+                  gateway_.udp_timeout, gateway_.icmp_timeout, gateway_.reuse_delay});
+    const Duration interval = std::max(
+        std::clamp<Duration>(shortest_timeout / 30, kMinSweepInterval,
+                             pool_status_.is_under_pressure && ports_.has_closed_range()
+                                 ? kPressureSweepInterval
+                                 : kMaxSweepInterval),
+        kMinSweepIntervalPerBucket * state.tables.bucket_count);
+    // The VMs of a host sweep at the same moments, and other hosts at other ones.
+    const Duration phase = (current_time.time_since_epoch() + host_.sweep_phase) % interval;
+    sweep_deadline_ = std::min(sweep_deadline_, current_time + interval - phase);
+  }
+  host_.request_timeout(get_next_deadline());
+}
+
+}  // namespace blocknat::nat

@@ -1,0 +1,306 @@
+// The methods of Vm that translate, queue or refuse the guest's packets.
+
+#include "agent/flow/identification.h"
+#include "agent/nat/error_replies.h"
+#include "agent/nat/packet_rewrite.h"
+#include "packet/checksum.h"
+
+namespace blocknat::nat {
+namespace {
+
+constexpr flow::Direction kOutbound = flow::Direction::Outbound;
+/// The source of ICMP errors from a translator that has no address of its own (RFC 7600).
+constexpr Ipv4Address kDummyAddress{192, 0, 0, 8};
+/// Searches of all ports take about a twentieth of a CPU at most, after a burst.
+constexpr Duration kSearchIntervalPerPort = 1us;
+constexpr Duration kSearchBurst = 100ms;
+
+/// A large datagram counts as several packets, which bounds the queue in bytes too.
+std::uint32_t get_queue_cost(std::size_t packet_length) {
+  constexpr std::size_t kBytesPerUnit = 2048;
+  return static_cast<std::uint32_t>(1 + packet_length / kBytesPerUnit);
+}
+
+Packet make_packet(std::span<std::uint8_t> bytes) {
+  return {.data = bytes.data(), .length = static_cast<std::uint32_t>(bytes.size())};
+}
+
+}  // namespace
+
+bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
+  if (!flow::owns_address(get_state(), parsed.source.address.get_value())) [[unlikely]] {
+    flow::add_shared(get_state().spoofed_packets, 1);
+    host_.count_drop(DropReason::SpoofedSource);
+    return false;
+  }
+  if (parsed.is_fragment) [[unlikely]] {
+    translate_outbound_fragment(packet);
+    return false;
+  }
+  const Outcome outcome = process_outbound(packet, parsed, is_overloaded);
+  if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) [[unlikely]] {
+    queue_packet(packet, parsed, outcome == Outcome::NeedsSpace);
+  }
+  return outcome == Outcome::Opened;
+}
+
+Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
+  if (!check_forwarding(packet, parsed)) [[unlikely]] {
+    return Outcome::Handled;
+  }
+  if (parsed.kind == PacketKind::IcmpError) [[unlikely]] {
+    translate_outbound_error(packet, parsed);
+    return Outcome::Handled;
+  }
+  flow::Context context = tables_.make_context();
+  read_packet<kOutbound>(context, packet, parsed);
+  context.random_bits = static_cast<std::uint32_t>(host_.random());
+  const flow::Verdict verdict = parsed.kind == PacketKind::EchoReply
+                                    ? flow::Verdict::NoFlow
+                                    : flow::track_packet<kOutbound>(context, get_state());
+  Outcome outcome = Outcome::Handled;
+  if (verdict == flow::Verdict::NoFlow) {
+    outcome = open_flow(context, packet, parsed, is_overloaded);
+    if (outcome != Outcome::Opened) {
+      return outcome;
+    }
+  } else if (verdict != flow::Verdict::Forward) [[unlikely]] {
+    host_.count_drop(DropReason::FlowContended);
+    return outcome;
+  }
+  rewrite_packet<kOutbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
+  finish_outbound(context, packet);
+  return outcome;
+}
+
+Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
+                          bool is_overloaded) {
+  const flow::VmState& state = get_state();
+  if (parsed.kind == PacketKind::EchoReply || !flow::can_open_flow(context) ||
+      !is_answerable(parsed.destination.address)) {
+    host_.count_drop(DropReason::NoFlow);
+    if (parsed.kind == PacketKind::Tcp && is_public_unicast(context.key.remote_address)) {
+      reject_vm_packet(host_.sink, config_.port_handle, packet.get_bytes(), parsed);
+    }
+    return Outcome::Handled;
+  }
+  context.refusal_reason = RefusalReason::Overloaded;
+  flow::OpenResult result =
+      is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)
+          ? flow::OpenResult::Refused
+          : flow::open_flow(context, state);
+  if (result == flow::OpenResult::NeedsPort) {
+    result = search_all_ports(context);
+  }
+  switch (result) {
+    case flow::OpenResult::Opened:
+      return Outcome::Opened;
+    case flow::OpenResult::NeedsPort:
+      return Outcome::NeedsPort;
+    case flow::OpenResult::NeedsSpace:
+      return Outcome::NeedsSpace;
+    case flow::OpenResult::Refused:
+      break;
+  }
+  refuse_packet(packet.get_bytes(), parsed, context.refusal_reason);
+  return Outcome::Handled;
+}
+
+flow::OpenResult Vm::search_all_ports(flow::Context& context) {
+  flow::PortSearch search = flow::start_port_search(context, get_state());
+  if (search.port_count == 0 || search_time_ > host_.current_time + kSearchBurst) {
+    return search.result;
+  }
+  search.sufficient_rating = flow::kUnusable + 1;
+  search.first_position %= search.port_count;
+  std::uint32_t count = 0;
+  while (count < search.port_count &&
+         flow::try_port(&context, &search, (search.first_position + count) % search.port_count) ==
+             0) {
+    ++count;
+  }
+  search_time_ = std::max(search_time_, host_.current_time) + count * kSearchIntervalPerPort;
+  return search.result;
+}
+
+/// Applies a router's TTL and MTU checks. Returns false if the packet was dropped.
+bool Vm::check_forwarding(const Packet& packet, const ParsedPacket& parsed) {
+  const auto& ip = view_header<Ipv4Header>(packet.data);
+  IcmpErrorFields error{.type = IcmpType::TimeExceeded};
+  if (ip.ttl <= 1) {
+    host_.count_drop(DropReason::TtlExpired);
+  } else if (packet.length > host_.options.tunnel_mtu && ip.has_dont_fragment()) {
+    host_.count_drop(DropReason::MtuExceeded);
+    error = {.code = kIcmpFragmentationNeeded,
+             .next_hop_mtu = static_cast<std::uint16_t>(host_.options.tunnel_mtu)};
+  } else {
+    return true;
+  }
+  if (parsed.kind != PacketKind::IcmpError && is_answerable(parsed.destination.address)) {
+    send_error(packet, error);
+  }
+  return false;
+}
+
+void Vm::translate_outbound_error(Packet& packet, const ParsedPacket& parsed) {
+  ParsedPacket quoted;
+  if (const ParseStatus status = parse_quoted_packet(packet.get_bytes(), parsed, quoted);
+      status != ParseStatus::Ok) {
+    ++host_.counters.parse_failures[status];
+    return;
+  }
+  // The quoted packet travelled in the opposite direction.
+  flow::Context context = tables_.make_context();
+  context.key = make_key(flow::Direction::Inbound, quoted);
+  if (quoted.kind == PacketKind::EchoRequest ||
+      quoted.destination.address != parsed.source.address ||
+      !flow::find_flow<kOutbound>(context, get_state())) {
+    host_.count_drop(DropReason::NoFlow);
+    return;
+  }
+  rewrite_icmp_error(packet.get_bytes(), parsed, quoted, EndpointRole::Source,
+                     get_translated_endpoint(kOutbound, context.flow),
+                     flow::get_tcp_shift(context.flow));
+  finish_outbound(context, packet);
+}
+
+void Vm::translate_outbound_fragment(const Packet& fragment) {
+  std::vector<std::uint8_t> datagram = host_.reassemble_datagram(
+      host_.outbound_fragments, config_.id.get_value() << 4 | get_state().guest_epoch, fragment);
+  Packet packet = make_packet(datagram);
+  if (ParsedPacket parsed; !datagram.empty() && host_.parse_packet(packet, parsed) == ParseStatus::Ok) {
+    translate_outbound(packet, parsed, false);
+  }
+  if (packet.should_forward) {
+    host_.sink.send_to_border(packet.lease_id, packet.get_bytes());
+  }
+}
+
+void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
+  packet.should_forward = true;
+  packet.lease_id = LeaseId(context.flow.lease_id);
+  ++host_.counters.outbound_packets;
+  host_.counters.outbound_bytes += packet.length;
+  flow::count_traffic(get_state(), kOutbound, 0, 1, packet.length);
+  auto& ip = view_header<Ipv4Header>(packet.data);
+  if (!flow::needs_identification(ip)) [[likely]] {
+    return;
+  }
+  const flow::Identification identification = flow::choose_identification(context, get_state());
+  rewrite_identification(ip, identification.value);
+  if (packet.length <= std::min(host_.options.tunnel_mtu, host_.options.vm_mtu)) {
+    return;
+  }
+  ++fragmented_count_;
+  if (ip.protocol == IpProtocol::Udp &&
+      view_header<UdpHeader>(packet.data + ip.get_header_length()).checksum == 0) {
+    // The VM has fewer identifications than it assumes, so the receiver must detect a splice.
+    fill_transport_checksum(packet.get_bytes());
+  }
+  if (packet.length > host_.options.tunnel_mtu) {
+    packet.should_forward = false;
+    LeaseId lease_id = packet.lease_id;
+    fragment_packet(packet.get_bytes(), host_.options.tunnel_mtu, [&](auto fragment) {
+      host_.sink.send_to_border(std::exchange(lease_id, LeaseId(identification.lease_id)), fragment);
+    });
+  }
+}
+
+void Vm::reject_protocol(const Packet& packet, const ParsedPacket& parsed) {
+  if (flow::owns_address(get_state(), parsed.source.address.get_value()) && !parsed.is_fragment &&
+      is_answerable(parsed.destination.address)) {
+    send_error(packet, {.code = kIcmpProtocolUnreachable});
+  }
+}
+
+void Vm::send_error(const Packet& packet, IcmpErrorFields fields) {
+  fields.source = ports_.find_public_address().value_or(kDummyAddress);
+  send_error_to_vm(host_.sink, config_.port_handle, packet.get_bytes(), fields);
+}
+
+void Vm::refuse_packet(std::span<const std::uint8_t> packet, const ParsedPacket& parsed,
+                       RefusalReason reason) {
+  flow::Context context = tables_.make_context();
+  context.key = make_key(kOutbound, parsed);
+  flow::count_refusal(context, get_state(), reason);
+  reject_vm_packet(host_.sink, config_.port_handle, packet, parsed);
+}
+
+void Vm::queue_packet(const Packet& packet, const ParsedPacket& parsed, bool needs_space) {
+  if (!needs_space) {
+    planner_.record_shortage(parsed.protocol, host_.current_time);
+  }
+  request_evaluation();
+  const std::uint32_t cost = get_queue_cost(packet.length);
+  // A VM may queue as much as remains free, so one VM never fills the queue.
+  if (host_.pending_cost + pending_cost_ + cost > host_.options.max_pending_packets) {
+    refuse_packet(packet.get_bytes(), parsed, RefusalReason::PendingQueueFull);
+    return;
+  }
+  pending_packets_.push_back({host_.current_time + host_.options.pending_timeout,
+                              parsed,
+                              needs_space,
+                              {packet.data, packet.data + packet.length}});
+  host_.pending_cost += cost;
+  pending_cost_ += cost;
+  ++host_.counters.queued_packets;
+}
+
+void Vm::process_pending_packets(bool should_retry) {
+  pending_packets_.remove_if([&](PendingPacket& pending) {
+    Outcome outcome = pending.needs_space ? Outcome::NeedsSpace : Outcome::NeedsPort;
+    if (should_retry) {
+      Packet packet = make_packet(pending.bytes);
+      outcome = process_outbound(packet, pending.parsed, false);
+      if (packet.should_forward) {
+        host_.sink.send_to_border(packet.lease_id, pending.bytes);
+      }
+    }
+    if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) {
+      pending.needs_space = outcome == Outcome::NeedsSpace;
+      const std::optional<RefusalReason> obstacle = find_obstacle(pending);
+      if (!obstacle) {
+        return false;
+      }
+      refuse_packet(pending.bytes, pending.parsed, *obstacle);
+    }
+    const std::uint32_t cost = get_queue_cost(pending.bytes.size());
+    host_.pending_cost -= cost;
+    pending_cost_ -= cost;
+    return true;
+  });
+}
+
+std::optional<RefusalReason> Vm::find_obstacle(const PendingPacket& pending) const {
+  if (!has_guest_ || host_.current_time >= pending.deadline) {
+    return pending.needs_space ? RefusalReason::FlowTableFull : RefusalReason::GrantTimeout;
+  }
+  const std::uint32_t active_count = ports_.get_active_count();
+  if (pending.needs_space || tables_.is_creating()) {
+    return std::nullopt;
+  }
+  if (gateway_.max_ports_per_vm != 0 &&
+      flow::get_port_count(get_state(), pending.parsed.protocol) >= gateway_.max_ports_per_vm) {
+    return RefusalReason::VmPortLimit;
+  }
+  const bool is_datagram = pending.parsed.protocol != IpProtocol::Tcp;
+  const std::uint32_t usable_count = active_count - is_datagram * ports_.get_probation_count();
+  if (ports_.get_open_count() < std::min(usable_count, get_block_limit())) {
+    return std::nullopt;
+  }
+  if (is_datagram && pool_status_.lacks_ready_blocks && ports_.get_probation_count() != 0) {
+    return RefusalReason::BlockProbation;
+  }
+  if (!host_.is_control_plane_reachable) {
+    return RefusalReason::ControlPlaneDown;
+  }
+  if (!host_.are_vm_leases_enabled) {
+    return RefusalReason::ControllersOutdated;
+  }
+  if (pool_status_.is_grant_denied || active_count >= get_block_limit()) {
+    return RefusalReason::PoolExhausted;
+  }
+  return std::nullopt;
+}
+
+}  // namespace blocknat::nat
