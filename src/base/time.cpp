@@ -1,37 +1,54 @@
 #include "base/time.h"
 
+#include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace blocknat {
 
+namespace {
+
+/// In descending order, which is the order of the terms of a duration.
+constexpr std::array<std::pair<std::string_view, Duration>, 6> kUnits{
+    {{"d", 24h}, {"h", 1h}, {"m", 1min}, {"s", 1s}, {"ms", 1ms}, {"us", 1us}}};
+
+std::string_view skip_space(std::string_view text) {
+  return text.substr(text.starts_with(' ') ? 1 : 0);
+}
+
+}  // namespace
+
 Result<Duration> parse_duration(std::string_view text) {
-  constexpr std::array<std::pair<std::string_view, Duration>, 6> kUnits{
-      {{"us", 1us}, {"ms", 1ms}, {"s", 1s}, {"m", 1min}, {"h", 1h}, {"d", 24h}}};
   constexpr Duration kMaxDuration = 36500 * 24h;
-  double count = 0;
-  const char* text_end = text.data() + text.size();
-  const auto [number_end, error] =
-      std::from_chars(text.begin(), text_end, count, std::chars_format::fixed);
-  std::string_view suffix(number_end, text_end);
-  if (suffix.starts_with(' ')) {
-    suffix.remove_prefix(1);
-  }
-  for (const auto& [name, unit] : kUnits) {
-    if (error == std::errc{} && count >= 0 && boost::iequals(suffix, name)) {
-      const double nanoseconds = count * static_cast<double>(unit.count());
-      if (nanoseconds > static_cast<double>(kMaxDuration.count())) {
-        return make_error("duration '{}' exceeds the limit of 36500d", text);
-      }
-      return Duration{std::llround(nanoseconds)};
+  double nanoseconds = 0;
+  std::string_view remainder = text;
+  std::span allowed_units(kUnits.data(), kUnits.size());
+  do {
+    double count = 0;
+    const auto [number_end, error] =
+        std::from_chars(remainder.begin(), remainder.end(), count, std::chars_format::fixed);
+    remainder = skip_space({number_end, remainder.end()});
+    const std::string_view suffix = remainder.substr(0, remainder.find_first_of("0123456789 "));
+    const auto unit = std::ranges::find_if(
+        allowed_units, [&](const auto& entry) { return boost::iequals(suffix, entry.first); });
+    if (error != std::errc{} || !std::isfinite(count) || count < 0 || unit == allowed_units.end()) {
+      return make_error(
+          "invalid duration '{}': expected a number and a unit (us, ms, s, m, h, d), such as 30s "
+          "or 1m30s",
+          text);
     }
+    nanoseconds += count * static_cast<double>(unit->second.count());
+    allowed_units = {unit + 1, allowed_units.end()};
+    remainder = skip_space(remainder.substr(suffix.size()));
+  } while (!remainder.empty());
+  if (nanoseconds > static_cast<double>(kMaxDuration.count())) {
+    return make_error("duration '{}' exceeds the limit of 36500d", text);
   }
-  return make_error(
-      "invalid duration '{}': expected a number and a unit (us, ms, s, m, h, d), such as 30s",
-      text);
+  return Duration{std::llround(nanoseconds)};
 }
 
 Result<Duration> parse_bounded_duration(std::string_view field_name, std::string_view text,

@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/default_ports.h"
+#include "base/prefix.h"
 #include "base/time.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
@@ -125,6 +126,19 @@ void override_gateway_options(const ConfigNode& node, proto::Gateway& gateway) {
   }
 }
 
+/// Adds one address, or every address of a prefix.
+void add_addresses(const ConfigNode& node, proto::Gateway& gateway) {
+  const Ipv4Prefix prefix = get_value_or_throw(node, parse_ipv4_prefix(node.as_string()));
+  const std::uint64_t total_count = gateway.addresses_size() + prefix.count_addresses();
+  if (prefix.count_addresses() > 1 && total_count > kMaxAddressesPerGateway) {
+    node.throw_error(fmt::format("with {}, {} addresses exceed the limit of {}", to_string(prefix),
+                                 total_count, kMaxAddressesPerGateway));
+  }
+  for (std::uint32_t offset = 0; offset < prefix.count_addresses(); ++offset) {
+    gateway.add_addresses(prefix.address.get_value() + offset);
+  }
+}
+
 proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied_name) {
   static const Keys kKeys = add_metadata_keys(add_option_keys({"tenant", "addresses"}));
   node.check_keys(kKeys);
@@ -133,7 +147,7 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
   const ConfigNode* tenant = node.find("tenant");
   gateway.set_tenant(tenant == nullptr ? gateway.name() : tenant->as_string());
   for (const ConfigNode& address : node.at("addresses").get_items()) {
-    gateway.add_addresses(decode_address(address));
+    add_addresses(address, gateway);
   }
   override_gateway_options(node, gateway);
   check_resource(node, gateway);

@@ -12,6 +12,14 @@ TEST(DurationTest, ParsesUnitsAndFractions) {
   EXPECT_EQ(parse_duration("1 H").value(), 3600s);
 }
 
+TEST(DurationTest, AddsTermsInDescendingOrderOfTheirUnits) {
+  EXPECT_EQ(parse_duration("1m30s").value(), 90s);
+  EXPECT_EQ(parse_duration("1d 2h 3m 4.5s 6ms").value(), 26h + 3min + 4506ms);
+  for (const char* text : {"30s1m", "1m1m", "1m30", "1m-30s", "1ms30s", "36500d1s"}) {
+    EXPECT_FALSE(parse_duration(text)) << text;
+  }
+}
+
 TEST(DurationTest, RejectsMissingUnitNegativeValueAndOverflow) {
   for (const char* text : {"", "30", "s", "-1s", "nans", "infs", "1e3s", "99999999999h", "1s2"}) {
     EXPECT_FALSE(parse_duration(text)) << text;

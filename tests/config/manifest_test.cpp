@@ -32,6 +32,21 @@ TEST(ManifestTest, DefaultFloorFollowsALowerPortLimit) {
   EXPECT_EQ(request.gateways(0).min_ports_per_vm(), 8);
 }
 
+TEST(ManifestTest, ExpandsAddressPrefixes) {
+  const auto make_manifest = [](const std::string& addresses) {
+    return "gateways: [{name: a, addresses: [" + addresses + "]}]";
+  };
+  EXPECT_THAT(parse_valid_manifest(make_manifest("1.0.0.4/31, 1.0.0.9/32")).gateways(0).addresses(),
+              testing::ElementsAre(0x01000004, 0x01000005, 0x01000009));
+  EXPECT_EQ(parse_valid_manifest(make_manifest("1.0.0.0/24")).gateways(0).addresses_size(), 256);
+  EXPECT_THAT(get_error(make_manifest("1.0.0.5/30")), HasSubstr("the network is 1.0.0.4/30"));
+  EXPECT_THAT(get_error(make_manifest("1.0.0.4/30, 1.0.0.5")), HasSubstr("listed twice"));
+  EXPECT_THAT(get_error(make_manifest("0.0.0.0/0")), HasSubstr("exceed the limit of 256"));
+  for (const char* prefix : {"1.0.0.0/33", "1.0.0.0/", "1.0.0.0/-1", "1.0.0.0/24/1"}) {
+    EXPECT_THAT(get_error(make_manifest(prefix)), HasSubstr("invalid prefix length"));
+  }
+}
+
 TEST(ManifestTest, RoundTripsThroughJson) {
   const auto request = parse_valid_manifest(
       std::string(kSampleRegion) +
