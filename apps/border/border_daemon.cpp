@@ -63,6 +63,9 @@ BorderDaemon::BorderDaemon(EventLoop& loop, const TlsContext& tls, const BorderO
                     std::bind_front(&BorderDaemon::handle_write_completion, this)),
       gossip_transport_(loop, tls, options.underlay.address,
                         std::bind_front(&BorderDaemon::handle_peer_message, this)),
+      bird_monitor_(loop, options.bird_socket.empty()
+                              ? ""
+                              : options.daemon.data_directory / options.bird_socket),
       core_timer_(loop, [this] { handle_timeout(); }),
       exit_timer_(loop, [&loop] { loop.stop(); }) {}
 
@@ -75,7 +78,15 @@ void BorderDaemon::shut_down() {
 }
 
 void BorderDaemon::send_report(const proto::BorderReport& report) {
-  const std::string bytes = report.SerializeAsString();
+  proto::BorderHealth health;
+  health.set_condition(std::string(to_string(core_.get_condition())));
+  if (const auto& routing = bird_monitor_.get_status()) {
+    *health.mutable_routing() = *routing;
+  }
+  proto::BorderReport extension;
+  extension.set_health(health.SerializeAsString());
+  // A parser merges concatenated messages.
+  const std::string bytes = report.SerializeAsString() + extension.SerializeAsString();
   for (const auto& client : controller_clients_) {
     Session* session = client->get_session();
     if (session != nullptr && session->get_queued_bytes() < kMaxReportBacklogBytes) {

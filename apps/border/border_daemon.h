@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "apps/border/bird_monitor.h"
 #include "apps/border/gossip_transport.h"
 #include "apps/border/options.h"
 #include "apps/border/state_writer.h"
@@ -59,6 +60,7 @@ class BorderDaemon final : private BorderOutputs {
   GossipTransport gossip_transport_;
   std::vector<std::unique_ptr<SessionClient>> controller_clients_;
   std::unique_ptr<HttpServer> monitoring_server_;
+  BirdMonitor bird_monitor_;
   Timer core_timer_;
   Timer exit_timer_;
   /// The daemon's own checks run at this time even if the core is never idle until its deadline.

@@ -37,6 +37,9 @@ void add_uplink_options(CLI::App& app, BorderOptions& options) {
   add_endpoint_list(app, "--router", kLinkPort, options.routers,
                     "Stand-in routers, instead of a network device")
       ->excludes(tun);
+  app.add_option("--bird-socket", options.bird_socket,
+                 "BIRD's control socket, absolute or in the data directory, to report its sessions")
+      ->type_name("PATH");
   app.final_callback([&options] {
     if (options.routers.empty() && options.tun_name.empty()) {
       throw CLI::RequiredError("--tun or --router");

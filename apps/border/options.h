@@ -18,6 +18,8 @@ struct BorderOptions {
   /// Exactly one of `routers` and `tun_name` is set.
   std::vector<Endpoint> routers;
   std::string tun_name;
+  /// Empty if the border has no BIRD.
+  std::string bird_socket;
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
   std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
   std::size_t worker_count = 1;

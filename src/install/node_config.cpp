@@ -37,6 +37,7 @@ std::string format_daemon_config(const InstallLayout& layout, const NodeConfig& 
   }
   if (config.role == Role::Border) {
     text += format_option("tun", "nat0");
+    text += format_option("bird-socket", "/run/bird/bird.ctl");
   }
   return text;
 }
