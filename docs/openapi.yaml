@@ -498,6 +498,15 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangeList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/certificates:
+    get:
+      operationId: listClientCertificates
+      summary: List the newest certificate of each client that is not revoked, by expiry
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ClientCertificateList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/tokens:
     post:
       operationId: createJoinToken
@@ -707,7 +716,7 @@ components:
       content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
 
   schemas:
-    Role: {enum: [controller, border, agent, admin, orchestrator, viewer]}
+    Role: {enum: [controller, border, agent, admin, orchestrator, viewer, hypervisor, tenant]}
     JoinToken:
       type: object
       required: [token, expires]
@@ -748,6 +757,21 @@ components:
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
         time_unix_ms: {type: integer}
         certificate_validity_ms: {type: integer, description: Zero if the controller issues none.}
+    ClientCertificateList:
+      type: object
+      required: [certificates]
+      properties:
+        format_version: {const: 1}
+        certificates:
+          type: array
+          items:
+            type: object
+            required: [role, name, generation, expiry_unix_ms]
+            properties:
+              role: {$ref: '#/components/schemas/Role'}
+              name: {type: string}
+              generation: {type: integer}
+              expiry_unix_ms: {type: integer}
     BackupSummary:
       type: object
       required: [created, revision, borders, hosts, gateways, vms, leases]
@@ -761,7 +785,7 @@ components:
       properties: {started: {const: true}}
     Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
     Address: {type: string, format: ipv4}
-    Duration: {type: string, description: 'A number and a unit: ms, s, m, h or d.', examples: [30s]}
+    Duration: {type: string, description: 'Numbers with the units d, h, m, s or ms.', examples: [30s, 1m30s]}
     TimeInput:
       type: string
       description: RFC 3339 with a zone, Unix time in seconds, or a duration from now.
@@ -804,7 +828,7 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         tenant: {$ref: '#/components/schemas/Name'}
-        addresses: {type: array, items: {$ref: '#/components/schemas/Address'}}
+        addresses: {type: array, items: {type: string}, description: 'A request may also list prefixes.'}
         block_size: {enum: [16, 32, 64, 128, 256, 512, 1024], default: 64}
         min_ports_per_vm: {type: integer, default: 64}
         max_ports_per_vm: {type: integer, default: 0}
@@ -873,6 +897,28 @@ components:
       properties:
         state: {enum: [up, down, joining, catching_up, draining, drained]}
         in_sync: {type: boolean}
+        condition: {type: string, description: As the border reports it. Empty if unknown.}
+        forwarding: {type: boolean}
+        detection_time:
+          type: [string, 'null']
+          description: The longest time after which a router withdraws the border if it falls silent.
+        routing:
+          type: [object, 'null']
+          description: Null unless the border runs with `bird-socket`.
+          required: [problems, sessions, announced_prefixes]
+          properties:
+            problems: {type: array, items: {type: string}}
+            announced_prefixes: {type: array, items: {type: string}}
+            sessions:
+              type: array
+              items:
+                type: object
+                required: [name, neighbor, established, bfd_up]
+                properties:
+                  name: {type: string}
+                  neighbor: {type: string}
+                  established: {type: boolean}
+                  bfd_up: {type: boolean}
         drain_requested: {type: boolean}
         lag: {$ref: '#/components/schemas/Duration'}
         last_report_age: {type: [string, 'null']}
@@ -1021,6 +1067,7 @@ components:
       required: [healthy, ready, controller, leader, revision, controllers, borders, hosts, gateways, vms, blocks, alerts]
       properties:
         healthy: {type: boolean, description: 'Every node is connected, borders are in sync, and no alert holds.'}
+        outage: {type: boolean, description: An alert keeps some or all VMs from connecting.}
         ready: {type: boolean, description: 'There is a leader, and every border and host is in sync.'}
         controller: {type: string}
         leader: {type: string}
@@ -1055,6 +1102,7 @@ components:
             total: {type: integer}
             connected: {type: integer}
             in_sync: {type: integer}
+            disconnected_names: {type: array, items: {type: string}, description: The first ten.}
         gateways: {type: integer}
         vms: {type: integer}
         blocks: {$ref: '#/components/schemas/BlockCounts'}
@@ -1066,6 +1114,7 @@ components:
             properties:
               name: {type: string}
               message: {type: string}
+              outage: {type: boolean}
     Change:
       type: object
       required: [kind, name, generation, action]

@@ -37,6 +37,19 @@ Status check_ready(const MonitoredComponents& components) {
   return {};
 }
 
+/// Without a controller the agent keeps its flows, but gets no block and no change of its VMs.
+Status check_control_sessions(const AgentCore& core) {
+  for (const auto& host : core.get_hosts()) {
+    if (!host->get_session().is_control_plane_reachable()) {
+      return make_error(
+          "host={} reaches no controller that can grant blocks; check the network, the leader, and "
+          "whether its certificate is revoked or expired",
+          host->get_name());
+    }
+  }
+  return {};
+}
+
 std::string format_status(const MonitoredComponents& components) {
   const nat::PortUsage ports = sum_port_usage(components.core);
   return boost::json::serialize(boost::json::object{{"ready", check_ready(components).has_value()},
@@ -64,7 +77,12 @@ std::string format_leases(const AgentCore& core) {
 MonitoringHandlers make_monitoring_handlers(MonitoredComponents components) {
   return {.collect_metrics =
               [components](MetricsWriter& metrics) { collect_metrics(components, metrics); },
-          .check_ready = [components] { return check_ready(components); },
+          .check_ready =
+              [components] {
+                return check_ready(components).and_then([&] {
+                  return check_control_sessions(components.core);
+                });
+              },
           .get_status = [components] { return format_status(components); },
           .list_leases = [components] { return format_leases(components.core); }};
 }

@@ -2,6 +2,7 @@
 
 #include "apps/cli/result_printer.h"
 #include "base/default_ports.h"
+#include "install/client_renewal.h"
 
 namespace blocknat::cli {
 
@@ -49,7 +50,14 @@ void set_api_action(CLI::App& command, const GlobalOptions& options,
                     std::function<Status(api::ApiClient&)> action) {
   set_action(command, [&options, action = std::move(action)]() -> Status {
     BLOCKNAT_ASSIGN_OR_RETURN(client, create_client(options));
-    return action(client);
+    BLOCKNAT_RETURN_IF_ERROR(action(client));
+    BLOCKNAT_ASSIGN_OR_RETURN(context, resolve_context(options));
+    if (const Status status =
+            install::maintain_client_certificate(client, context.credentials_directory);
+        !status) {
+      fmt::print(stderr, "warning: {}\n", status.error().message);
+    }
+    return {};
   });
 }
 

@@ -29,7 +29,8 @@ Result<api::ApiClient> create_client(const GlobalOptions& options);
 /// CLI::RuntimeError for any other status.
 void set_action(CLI::App& command, std::function<Status()> action);
 
-/// Like set_action, for a command that calls the API.
+/// Like set_action, for a command that calls the API. Afterwards it renews the client's
+/// certificate, if that is due.
 void set_api_action(CLI::App& command, const GlobalOptions& options,
                     std::function<Status(api::ApiClient&)> action);
 

@@ -19,13 +19,14 @@ Result<Administration> start_administration(EventLoop& loop, const TlsContext& t
 
   BLOCKNAT_ASSIGN_OR_RETURN(
       updater, CredentialUpdater::start(loop, credentials, endpoints, daemon.get_address()));
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      certificate_service,
-      api::CertificateService::create(router, daemon.get_core(),
-                                      {tls, controllers, options.authority_directory, validity}));
+  auto inventory = std::make_unique<api::ClientInventory>(loop, router, tls, controllers);
+  BLOCKNAT_ASSIGN_OR_RETURN(certificate_service, api::CertificateService::create(
+                                                     router, daemon.get_core(),
+                                                     {tls, controllers, options.authority_directory,
+                                                      validity, inventory.get()}));
   api::add_backup_routes(router, daemon.get_core(), daemon.get_store());
   return Administration{
-      std::move(updater), std::move(certificate_service),
+      std::move(updater), std::move(inventory), std::move(certificate_service),
       std::make_unique<api::IdentityService>(
           loop, router, api::IdentityService::Options{credentials, controllers, validity})};
 }

@@ -10,6 +10,7 @@ namespace blocknat::controller {
 /// The services that maintain the cluster itself: certificates, revocations and backups.
 struct Administration {
   std::shared_ptr<CredentialUpdater> credential_updater;
+  std::unique_ptr<api::ClientInventory> client_inventory;
   std::unique_ptr<api::CertificateService> certificate_service;
   std::unique_ptr<api::IdentityService> identity_service;
 };

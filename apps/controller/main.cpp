@@ -38,6 +38,7 @@ Status run_controller(const ControllerDaemonOptions& options) {
                                      handlers.collect_metrics](MetricsWriter& writer) {
     collect_daemon_metrics(writer);
     administration->identity_service->collect_metrics(writer);
+    administration->client_inventory->collect_metrics(writer);
   };
   const auto monitoring_server = start_monitoring_server(loop, metrics_endpoint, handlers);
   BLOCKNAT_RETURN_IF_ERROR(monitoring_server);

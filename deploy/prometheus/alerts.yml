@@ -32,6 +32,12 @@ groups:
         annotations:
           summary: Gateway {{ $labels.gateway }} refuses connections because it has no block left.
 
+      - alert: BlocknatNoUsableBlock
+        expr: max(blocknat_cluster_condition{condition="NoUsableBlock"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A gateway that has VMs has no active address, or its blocks are revoked.
       - alert: BlocknatFloorReduced
         expr: max by (gateway, tenant) (blocknat_gateway_floor_deficit_ports) > 0
         labels: {severity: warning}
@@ -151,12 +157,32 @@ groups:
           summary: Border {{ $labels.instance }} reaches {{ $value }} hosts only through other borders.
 
       - alert: BlocknatNoHealthyBorder
-        expr: absent(blocknat_border_condition{condition="healthy"} == 1)
+        expr: >-
+          absent(blocknat_border_condition{condition="healthy"} == 1)
+          or on () min(blocknat_cluster_condition{condition="NoHealthyBorder"}) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: No border is healthy.
 
+      - alert: BlocknatRouterSessionDown
+        expr: max(blocknat_cluster_condition{condition="RouterSessionDown"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A BGP session between a border and a router is down.
+      - alert: BlocknatSlowFailureDetection
+        expr: max(blocknat_cluster_condition{condition="SlowFailureDetection"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A router would keep a silent border for longer than 1.5 s.
+      - alert: BlocknatAddressNotAnnounced
+        expr: max(blocknat_cluster_condition{condition="AddressNotAnnounced"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No border announces a public address of a gateway that has VMs.
       - alert: BlocknatInboundFlood
         expr: avg_over_time(blocknat_agent_flood_limits[2m]) > 0.5
         labels: {severity: warning}

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
 
 #include "agent/host_agent.h"
 
@@ -118,15 +119,34 @@ void add_destinations(const nat::Translator& translator, const VmSet& vm_ids,
   }
 }
 
+bool matches_idle_filter(const proto::IdleFlowFilter& filter, const nat::FlowInfo& flow) {
+  const std::int64_t idle_ms = to_milliseconds(flow.idle_time);
+  if (flow.protocol == IpProtocol::Udp) {
+    return filter.has_udp_idle_ms() && idle_ms >= filter.udp_idle_ms();
+  }
+  if (flow.protocol != IpProtocol::Tcp) {
+    return filter.has_icmp_idle_ms() && idle_ms >= filter.icmp_idle_ms();
+  }
+  return nat::has_established_timeout(flow.state)
+             ? filter.has_tcp_established_idle_ms() && idle_ms >= filter.tcp_established_idle_ms()
+             : filter.has_tcp_transitory_idle_ms() && idle_ms >= filter.tcp_transitory_idle_ms();
+}
+
 std::uint64_t count_affected_flows(const nat::Translator& translator,
                                    const proto::DiagnosticsRequest& request) {
   const VmSet vm_ids(request.affected_vm_ids().begin(), request.affected_vm_ids().end());
   const boost::unordered_flat_set<std::uint32_t> addresses(request.affected_addresses().begin(),
                                                            request.affected_addresses().end());
+  std::map<GatewayId, const proto::IdleFlowFilter*> idle_filters;
+  for (const proto::IdleFlowFilter& filter : request.affected_idle_flows()) {
+    idle_filters[GatewayId(filter.gateway_id())] = &filter;
+  }
   std::uint64_t flow_count = 0;
-  if (!vm_ids.empty() || !addresses.empty()) {
+  if (!vm_ids.empty() || !addresses.empty() || !idle_filters.empty()) {
     translator.visit_flows([&](const nat::FlowInfo& flow) {
-      flow_count += vm_ids.contains(flow.vm_id.get_value()) ||
+      const auto filter = idle_filters.find(flow.gateway_id);
+      flow_count += (filter != idle_filters.end() && matches_idle_filter(*filter->second, flow)) ||
+                    vm_ids.contains(flow.vm_id.get_value()) ||
                     addresses.contains(flow.public_endpoint.address.get_value());
       return true;
     });
@@ -157,6 +177,7 @@ proto::DiagnosticsResponse answer_query(const HostAgent& host,
                      response);
   }
   response.set_affected_flows(count_affected_flows(translator, request));
+  response.set_supports_idle_flow_filters(true);
   response.set_reachable_borders(host.get_services().borders.count_forwarding_borders());
   *response.mutable_reload() = host.get_services().environment.request_reload(request.reload_id());
   return response;

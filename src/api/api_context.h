@@ -5,6 +5,7 @@
 #include "config/config_node.h"
 #include "controller/interface/control_plane.h"
 #include "io/worker_thread.h"
+#include "state/resources/access_scope.h"
 #include "state/resources/resource_kind.h"
 
 namespace blocknat::api {
@@ -31,13 +32,14 @@ struct ApiContext {
     }
   }
 
-  /// Returns the resource called `name`, or throws ApiError.
+  /// Returns the resource called `name`, or throws ApiError. One outside `scope` is not found.
   template <typename Resource>
-  const Resource& require_resource(const std::string& name) const {
+  const Resource& require_resource(const std::string& name,
+                                   const proto::AccessScope& scope = {}) const {
     require_caught_up();
     const Resource* resource =
         ResourceTraits<Resource>::get_table(get_resources()).find_by_name(name);
-    if (resource == nullptr) {
+    if (resource == nullptr || !is_in_scope(scope, get_resources(), *resource)) {
       throw ApiError(ErrorCode::NotFound, "{} {} not found",
                      get_kind_name(ResourceTraits<Resource>::kKind), config::quote_input(name));
     }
@@ -50,7 +52,7 @@ struct ApiContext {
   const Resource* find_filter(const Request& request) const {
     const std::string_view parameter = get_kind_name(ResourceTraits<Resource>::kKind);
     return request.parameters.contains(parameter)
-               ? &require_resource<Resource>(request.get_text(parameter))
+               ? &require_resource<Resource>(request.get_text(parameter), request.scope)
                : nullptr;
   }
 };

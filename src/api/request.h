@@ -11,6 +11,7 @@
 #include "api/timestamp.h"
 #include "base/time.h"
 #include "io/http/http.h"
+#include "protocol/resources.pb.h"
 
 namespace blocknat::api {
 
@@ -47,6 +48,8 @@ class ApiError : public std::runtime_error {
 struct Request {
   /// Empty only for a route with Access::Public.
   std::optional<PeerIdentity> peer;
+  /// Limited for the roles hypervisor and tenant.
+  proto::AccessScope scope;
   Endpoint remote_endpoint;
   /// The path segment that matched `{}`.
   std::string name;

@@ -55,20 +55,40 @@ void parse_query(std::string_view query, const std::vector<std::string_view>& pa
   }
 }
 
-Access get_access(Role role) {
-  switch (role) {
-    case Role::Admin:
-      return Access::Admin;
-    case Role::Orchestrator:
-      return Access::Orchestrator;
-    case Role::Viewer:
-      return Access::Viewer;
-    default:
-      return Access::Authenticated;
+proto::AccessScope get_access_scope(const PeerIdentity& peer) {
+  // The scope is sent to the leader, and a protobuf string must be valid UTF-8.
+  proto::AccessScope scope;
+  if (peer.role == Role::Hypervisor) {
+    scope.set_host(config::escape_input(peer.name));
+  } else if (peer.role == Role::Tenant) {
+    scope.set_tenant(config::escape_input(peer.name));
   }
+  return scope;
 }
 
 }  // namespace
+
+bool has_access(Role role, Access access) {
+  const bool is_scoped = role == Role::Hypervisor || role == Role::Tenant;
+  const bool is_orchestrator = role == Role::Admin || role == Role::Orchestrator;
+  const bool is_viewer = is_orchestrator || role == Role::Viewer;
+  switch (access) {
+    case Access::Public:
+    case Access::Authenticated:
+      return true;
+    case Access::ScopedViewer:
+      return is_viewer || is_scoped;
+    case Access::Viewer:
+      return is_viewer;
+    case Access::ScopedWriter:
+      return is_orchestrator || is_scoped;
+    case Access::Orchestrator:
+      return is_orchestrator;
+    case Access::Admin:
+      break;
+  }
+  return role == Role::Admin;
+}
 
 void check_access(const std::optional<PeerIdentity>& peer, Access required,
                   std::string_view action) {
@@ -78,7 +98,7 @@ void check_access(const std::optional<PeerIdentity>& peer, Access required,
   if (!peer) {
     throw ApiError(ErrorCode::Unauthenticated, "a client certificate is required");
   }
-  if (get_access(peer->role) < required) {
+  if (!has_access(peer->role, required)) {
     throw ApiError(ErrorCode::Forbidden, "{} has the role {} and may not {}",
                    quote_input(peer->name), to_string(peer->role), action);
   }
@@ -123,6 +143,12 @@ void Router::dispatch_request(HttpRequest http_request, const Responder& respond
   Request request{.peer = std::move(http_request.peer),
                   .remote_endpoint = http_request.remote_endpoint,
                   .body = std::move(http_request.body)};
+  if (request.peer) {
+    request.scope = get_access_scope(*request.peer);
+    if (peer_observer_) {
+      peer_observer_(*request.peer);
+    }
+  }
   try {
     const Route& route = find_route(http_request.method, path, request.name);
     check_access(request.peer, route.access, fmt::format("{} {}", route.method, path));

@@ -8,8 +8,23 @@
 
 namespace blocknat::api {
 
-/// Privilege levels in increasing order. Node certificates are only Authenticated.
-enum class Access { Public, Authenticated, Viewer, Orchestrator, Admin };
+/// Who may use a route. The handler of a Scoped route must apply Request::scope.
+enum class Access {
+  Public,
+  /// Any certificate, also a node's.
+  Authenticated,
+  /// Viewer, and the roles with a limited scope.
+  ScopedViewer,
+  /// Viewers, orchestrators and admins.
+  Viewer,
+  /// Orchestrators, admins, and the roles with a limited scope.
+  ScopedWriter,
+  /// Orchestrators and admins.
+  Orchestrator,
+  Admin
+};
+
+bool has_access(Role role, Access access);
 
 /// Throws ApiError unless `peer` has the `required` level. `action` completes "may not ...".
 void check_access(const std::optional<PeerIdentity>& peer, Access required,
@@ -25,6 +40,10 @@ class Router {
   void add_route(std::string method, std::string_view path, Access access, Handler handler,
                  std::vector<std::string_view> parameter_names = {});
 
+  /// `observer` receives the certificate of every authenticated request.
+  void set_peer_observer(std::function<void(const PeerIdentity&)> observer) {
+    peer_observer_ = std::move(observer);
+  }
   void dispatch_request(HttpRequest http_request, const Responder& respond) const;
 
  private:
@@ -40,6 +59,7 @@ class Router {
                           std::string& name) const;
 
   std::vector<Route> routes_;
+  std::function<void(const PeerIdentity&)> peer_observer_;
 };
 
 }  // namespace blocknat::api

@@ -84,7 +84,8 @@ std::vector<BorderStatus> ControllerCore::get_border_statuses() const {
                         .durable_revision = from_proto(border.report.durable_revision()),
                         .lease_digest = border.report.lease_digest(),
                         .promised_epoch = border.report.promised_epoch(),
-                        .lag = get_border_lag(log_, border, current_time_)});
+                        .lag = get_border_lag(log_, border, current_time_),
+                        .health = border.report.health()});
   }
   return statuses;
 }

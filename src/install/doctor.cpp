@@ -8,6 +8,7 @@
 #include "api/client/api_client.h"
 #include "base/default_ports.h"
 #include "config/json_reader.h"
+#include "install/client_renewal.h"
 #include "install/machine_checks.h"
 #include "install/node_config.h"
 #include "io/clock.h"
@@ -26,7 +27,6 @@ constexpr Duration kHostProgressTimeout = 4s;
 constexpr Duration kHostPollInterval = 250ms;
 constexpr Duration kMaxClockOffset = 5s;
 constexpr std::int64_t kMillisecondsPerDay = to_milliseconds(24h);
-constexpr std::int64_t kMinRemainingDays = 30;
 
 /// The controller ports that a role needs, besides the API.
 std::vector<std::uint16_t> get_required_ports(Role role) {
@@ -58,7 +58,7 @@ Result<std::string> check_expiry(const NodeCredentials& credentials) {
     return make_error("expired; run `blocknat join` with a new token");
   }
   const std::int64_t day_count = remaining_ms / kMillisecondsPerDay;
-  if (day_count < kMinRemainingDays) {
+  if (remaining_ms < to_milliseconds(kExpiryWarningPeriod)) {
     return make_error("in {} days; a user renews with `blocknat certificate renew`", day_count);
   }
   return fmt::format("in {} days", day_count);
@@ -72,13 +72,7 @@ Result<std::string> check_clock_offset(std::int64_t controller_unix_ms) {
   return fmt::format("{:+} ms", offset_ms);
 }
 
-/// Returns the controller's identity list if every port that `tls` needs is open.
-Result<IdentityList> probe_controller(const TlsContext& tls, Endpoint api_endpoint) {
-  api_endpoint.address = tls.get_registry()->resolve_address(api_endpoint.address);
-  BLOCKNAT_RETURN_IF_ERROR(check_tcp_port(api_endpoint));
-  for (const std::uint16_t port : get_required_ports(tls.get_identity().role)) {
-    BLOCKNAT_RETURN_IF_ERROR(check_tcp_port({api_endpoint.address, port}));
-  }
+Result<IdentityList> fetch_identities(const TlsContext& tls, Endpoint api_endpoint) {
   const Result<HttpResponse> response =
       send_http_request({.server = api_endpoint, .tls = tls, .server_role = Role::Controller},
                         {.target = "/v1/identities"}, kRequestTimeout);
@@ -88,6 +82,28 @@ Result<IdentityList> probe_controller(const TlsContext& tls, Endpoint api_endpoi
         response ? response->body.substr(0, response->body.find('\n')) : response.error().message);
   }
   return parse_identity_list(response->body);
+}
+
+/// Returns the controller's identity list if every port that `tls` needs is open.
+Result<IdentityList> probe_controller(const TlsContext& tls, Endpoint api_endpoint) {
+  BLOCKNAT_RETURN_IF_ERROR(check_tcp_port(api_endpoint));
+  for (const std::uint16_t port : get_required_ports(tls.get_identity().role)) {
+    BLOCKNAT_RETURN_IF_ERROR(check_tcp_port({api_endpoint.address, port}));
+  }
+  return fetch_identities(tls, api_endpoint);
+}
+
+/// Learns of the controllers that were replaced since the registry of `tls` was saved.
+void refresh_identities(const TlsContext& tls, std::span<const Endpoint> api_endpoints) {
+  for (const Endpoint endpoint : api_endpoints) {
+    if (const Result<IdentityList> list = fetch_identities(tls, endpoint)) {
+      IdentityRegistry registry = *tls.get_registry();
+      for (const IdentityRecord& record : list->identities) {
+        registry.merge_record(record);
+      }
+      tls.set_registry(std::move(registry));
+    }
+  }
 }
 
 Result<HttpResponse> query_daemon(const NodeConfig& config, Ipv4Address address,
@@ -115,6 +131,15 @@ Result<std::string> check_border_condition(const NodeConfig& config, Ipv4Address
     return make_error("{}; see BlocknatBorderUnhealthy in the runbook", condition);
   }
   return condition;
+}
+
+/// Until its member votes again, the restart of another controller would cost the store's quorum.
+Result<std::string> check_store_member(const NodeConfig& config, Ipv4Address address) {
+  BLOCKNAT_ASSIGN_OR_RETURN(response, query_daemon(config, address, "/metrics"));
+  if (response.body.find("\nblocknat_store_member_voting 1") == std::string::npos) {
+    return make_error("not voting; see BlocknatStoreMemberNotVoting in the runbook");
+  }
+  return "voting";
 }
 
 Result<std::string> check_daemon(const NodeConfig& config, Ipv4Address address) {
@@ -153,6 +178,19 @@ class SubjectChecker {
     return *tls;
   }
 
+  void check_controllers(const TlsContext& tls, std::span<const Endpoint> api_endpoints) {
+    refresh_identities(tls, api_endpoints);
+    for (const Endpoint configured : api_endpoints) {
+      const Ipv4Address address = tls.get_registry()->resolve_address(configured.address);
+      if (address != configured.address) {
+        add_finding("controller " + to_string(configured.address),
+                    make_error("replaced by {}; update the configuration", to_string(address)),
+                    /*is_advisory=*/true);
+      }
+      check_controller(tls, {address, configured.port});
+    }
+  }
+
   void check_controller(const TlsContext& tls, Endpoint api_endpoint) {
     const std::string address = to_string(api_endpoint.address);
     const Result<IdentityList> list = probe_controller(tls, api_endpoint);
@@ -169,6 +207,7 @@ class SubjectChecker {
     add_finding("address " + to_string(address), interface_name);
     if (config.role == Role::Controller) {
       add_finding("etcd", store::check_etcd_version(config.etcd_program));
+      add_finding("store member", check_store_member(config, address));
     } else if (interface_name) {
       add_finding("underlay MTU", check_underlay_mtu(*interface_name, config.vm_mtu),
                   /*is_advisory=*/true);
@@ -191,6 +230,38 @@ Ipv4Address get_own_address(const NodeConfig& config, const std::string& name) {
   const auto member = std::ranges::find(config.controllers, name, &ControllerAddress::name);
   return member != config.controllers.end() ? member->address
                                             : config.underlay.value_or(Endpoint{}).address;
+}
+
+/// Checks what a border reports to the controllers about its BGP and BFD sessions.
+void check_router_sessions(const TlsContext& tls, std::vector<Endpoint> api_endpoints,
+                           SubjectChecker& checker) {
+  for (Endpoint& endpoint : api_endpoints) {
+    endpoint.address = tls.get_registry()->resolve_address(endpoint.address);
+  }
+  const Result<boost::json::value> border =
+      api::ApiClient::create({api_endpoints, tls.get_directory()}, {.retry_timeout = 0s})
+          .and_then([&](api::ApiClient client) {
+            return client.get("/v1/borders/" + tls.get_identity().name);
+          });
+  const boost::json::value* routing =
+      border ? border->at("status").as_object().if_contains("routing") : nullptr;
+  if (routing == nullptr || routing->is_null()) {
+    checker.add_finding("router sessions",
+                        make_error("not checked: {}", border ? "set `bird-socket` in border.conf"
+                                                             : border.error().message),
+                        /*is_advisory=*/true);
+    return;
+  }
+  const boost::json::array& problems = routing->at("problems").as_array();
+  for (const boost::json::value& problem : problems) {
+    checker.add_finding("router sessions", make_error("{}", problem.as_string().c_str()));
+  }
+  if (problems.empty()) {
+    checker.add_finding(
+        "router sessions",
+        fmt::format("established; detection time {}",
+                    border->at_pointer("/status/detection_time").as_string().c_str()));
+  }
 }
 
 /// Returns the applied sequence of each host that is not in sync, by name.
@@ -257,10 +328,16 @@ void check_node(const InstallLayout& layout, Role role, std::vector<Finding>& fi
     return;
   }
   if (const auto tls = checker.check_credentials(config->credentials_directory)) {
+    std::vector<Endpoint> api_endpoints;
+    api_endpoints.reserve(config->controllers.size());
     for (const ControllerAddress& controller : config->controllers) {
-      checker.check_controller(*tls, {controller.address, kApiPort});
+      api_endpoints.push_back({controller.address, kApiPort});
     }
+    checker.check_controllers(*tls, api_endpoints);
     checker.check_machine(*config, get_own_address(*config, tls->get_identity().name));
+    if (role == Role::Border) {
+      check_router_sessions(*tls, api_endpoints, checker);
+    }
   }
 }
 
@@ -270,9 +347,7 @@ void check_cluster(const api::ClientContext& context, std::vector<Finding>& find
   if (!tls) {
     return;
   }
-  for (const Endpoint server : context.servers) {
-    checker.check_controller(*tls, server);
-  }
+  checker.check_controllers(*tls, context.servers);
   Result<api::ApiClient> client = api::ApiClient::create(context, {.retry_timeout = 0s});
   const Result<boost::json::value> status =
       client.and_then([](api::ApiClient& created) { return created.get("/v1/status"); });

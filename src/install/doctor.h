@@ -16,6 +16,8 @@ struct Finding {
   Result<std::string> outcome;
   /// A failure of this check degrades nothing yet.
   bool is_advisory = false;
+
+  bool is_failure() const { return !outcome && !is_advisory; }
 };
 
 /// Checks the daemon of `role` that is configured on this machine.

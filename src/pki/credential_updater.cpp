@@ -95,8 +95,7 @@ void CredentialUpdater::send_request(HttpRequest request, ResponseHandler handle
 
 Status CredentialUpdater::handle_identities(const std::string& body) {
   BLOCKNAT_ASSIGN_OR_RETURN(list, parse_identity_list(body));
-  if (list.certificate_validity_ms > 0 &&
-      expiry_unix_ms_ - list.time_unix_ms < list.certificate_validity_ms / 2) {
+  if (list.is_renewal_due(expiry_unix_ms_)) {
     BLOCKNAT_ASSIGN_OR_RETURN(request, credentials_.build_renewal_request());
     send_request({.method = "POST", .target = "/v1/renew", .body = serialize_json(request)},
                  &CredentialUpdater::handle_certificates);

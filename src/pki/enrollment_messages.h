@@ -19,6 +19,12 @@ struct IdentityList {
   std::int64_t time_unix_ms = 0;
   /// The validity of a new certificate, or 0 if the controller issues none.
   std::int64_t certificate_validity_ms = 0;
+
+  /// Returns whether less than half the validity of a new certificate remains.
+  bool is_renewal_due(std::int64_t expiry_unix_ms) const {
+    return certificate_validity_ms > 0 &&
+           expiry_unix_ms - time_unix_ms < certificate_validity_ms / 2;
+  }
 };
 BOOST_DESCRIBE_STRUCT(IdentityList, (),
                       (format_version, identities, time_unix_ms, certificate_validity_ms))

@@ -67,7 +67,9 @@ class NodeClient:
             return frozenset(Lease(row["id"], row["address"], row["first_port"],
                                    row["last_port"] - row["first_port"] + 1, row["host"], row["state"])
                              for row in self.list_items(node, "leases"))
-        self.send_request(node, "/readyz")
+        # Unlike /readyz, this also holds for an agent that forwards without a controller.
+        if not json.loads(self.send_request(node, "/status"))["ready"]:
+            raise UnavailableError(f"{node} is not ready")
         rows = map(str.split, self.send_request(node, "/leases").splitlines())
         return frozenset(Lease(int(row[0]), row[1], int(row[2]), int(row[3])) for row in rows)
 

@@ -1,4 +1,4 @@
-// `token create` and `certificate renew|revoke|list-revoked`.
+// `token create` and `certificate renew|list|revoke|list-revoked`.
 
 #include <CLI/CLI.hpp>
 
@@ -6,8 +6,7 @@
 #include "apps/cli/command.h"
 #include "apps/cli/output.h"
 #include "apps/cli/result_printer.h"
-#include "pki/enrollment_messages.h"
-#include "pki/node_credentials.h"
+#include "install/client_renewal.h"
 
 namespace blocknat::cli {
 namespace {
@@ -17,10 +16,13 @@ using Parameters = std::map<std::string, std::string>;
 std::shared_ptr<Parameters> add_identity_arguments(CLI::App& command) {
   auto parameters = std::make_shared<Parameters>();
   command.add_option("role", (*parameters)["role"], "The certificate's role")
-      ->transform(CLI::IsMember(
-          {"controller", "border", "agent", "admin", "orchestrator", "viewer"}, CLI::ignore_case))
+      ->transform(CLI::IsMember({"controller", "border", "agent", "admin", "orchestrator", "viewer",
+                                 "hypervisor", "tenant"},
+                                CLI::ignore_case))
       ->required();
-  command.add_option("name", (*parameters)["name"], "The node's declared name, or a user name")
+  command
+      .add_option("name", (*parameters)["name"],
+                  "The declared name of the node, host or tenant, or a user name")
       ->required();
   return parameters;
 }
@@ -38,17 +40,28 @@ void add_token_command(CLI::App& app, const GlobalOptions& options) {
   });
 }
 
-Status renew_certificate(const GlobalOptions& options, api::ApiClient& client) {
-  BLOCKNAT_ASSIGN_OR_RETURN(context, resolve_context(options));
-  BLOCKNAT_ASSIGN_OR_RETURN(tls, TlsContext::load(context.credentials_directory));
-  const NodeCredentials credentials{tls};
-  BLOCKNAT_ASSIGN_OR_RETURN(request, credentials.build_renewal_request());
-  BLOCKNAT_ASSIGN_OR_RETURN(body, client.post("/v1/renew", serialize_json(request)));
-  BLOCKNAT_ASSIGN_OR_RETURN(response, decode_json<CertificateResponse>(body));
-  BLOCKNAT_RETURN_IF_ERROR(credentials.save_certificates(response));
-  BLOCKNAT_ASSIGN_OR_RETURN(expiry, credentials.read_expiry_unix_ms().map(api::format_timestamp));
-  print_result(options, boost::json::object{{"expires", expiry}}, "renewed until " + expiry);
-  return {};
+void add_renew_command(CLI::App& group, const GlobalOptions& options) {
+  CLI::App& command = *group.add_subcommand("renew", "Renew your own certificate");
+  const auto only_if_due = std::make_shared<bool>(false);
+  command.add_flag("--if-due", *only_if_due, "Do nothing while over half of its validity remains");
+  set_api_action(command, options, [&options, only_if_due](api::ApiClient& client) -> Status {
+    BLOCKNAT_ASSIGN_OR_RETURN(context, resolve_context(options));
+    BLOCKNAT_ASSIGN_OR_RETURN(result, install::renew_client_certificate(
+                                          client, context.credentials_directory, *only_if_due));
+    const std::string expiry = api::format_timestamp(result.expiry_unix_ms);
+    print_result(options, boost::json::object{{"renewed", result.is_renewed}, {"expires", expiry}},
+                 (result.is_renewed ? "renewed until " : "valid until ") + expiry);
+    return {};
+  });
+}
+
+void print_client_certificates(boost::json::value result) {
+  for (boost::json::value& certificate : result.at("certificates").as_array()) {
+    const auto expiry_unix_ms = certificate.at("expiry_unix_ms").to_number<std::int64_t>();
+    certificate.as_object()["expires"] = api::format_timestamp(expiry_unix_ms);
+  }
+  print_table(result.at("certificates"),
+              {{"ROLE", "/role"}, {"NAME", "/name"}, {"EXPIRES", "/expires"}});
 }
 
 }  // namespace
@@ -57,8 +70,10 @@ void add_credential_commands(CLI::App& app, const GlobalOptions& options) {
   add_token_command(app, options);
   CLI::App& group =
       *app.add_subcommand("certificate", "Renew and revoke certificates")->require_subcommand(1);
-  set_api_action(*group.add_subcommand("renew", "Renew your own certificate"), options,
-                 std::bind_front(renew_certificate, std::cref(options)));
+  add_renew_command(group, options);
+  set_query_action(*group.add_subcommand("list", "List the clients' certificates, by expiry"),
+                   options, std::make_shared<Query>(Query{.path = "/v1/certificates"}),
+                   print_client_certificates);
 
   CLI::App& revoke = *group.add_subcommand(
       "revoke", "Revoke all current certificates and join tokens of a node or user");

@@ -1,7 +1,9 @@
 // `cluster init`, `join` and `doctor`.
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <boost/json/value_from.hpp>
+#include <thread>
 
 #include "apps/cli/command.h"
 #include "apps/cli/output.h"
@@ -9,6 +11,7 @@
 #include "install/doctor.h"
 #include "install/enrollment.h"
 #include "install/node_config.h"
+#include "io/clock.h"
 #include "io/file.h"
 #include "store/etcd/store_options.h"
 
@@ -105,14 +108,12 @@ void add_join_command(CLI::App& app) {
 
 Status print_findings(const std::vector<install::Finding>& findings, const GlobalOptions& options) {
   json::array rows;
-  std::size_t failure_count = 0;
   for (const auto& [subject, check, outcome, is_advisory] : findings) {
     const char* failure_label = is_advisory ? "warning" : "failed";
     rows.push_back({{"subject", subject},
                     {"check", check},
                     {"result", outcome ? "ok" : failure_label},
                     {"detail", outcome ? *outcome : outcome.error().message}});
-    failure_count += !outcome && !is_advisory;
   }
   if (options.is_table_output()) {
     print_table(rows, {{"SUBJECT", "/subject"},
@@ -122,27 +123,53 @@ Status print_findings(const std::vector<install::Finding>& findings, const Globa
   } else {
     print_document(json::object{{"checks", rows}}, options.output_format);
   }
-  if (failure_count > 0) {
+  if (const auto failure_count = std::ranges::count_if(findings, &install::Finding::is_failure);
+      failure_count > 0) {
     return make_error("{} of {} checks failed", failure_count, findings.size());
   }
   return {};
 }
 
+std::vector<install::Finding> run_checks(const InstallLayout& layout,
+                                         const GlobalOptions& options) {
+  std::vector<install::Finding> findings;
+  for (const Role role : install::kDaemonRoles) {
+    if (::access(layout.get_config_file(role).c_str(), F_OK) == 0) {
+      install::check_node(layout, role, findings);
+    }
+  }
+  if (const Result<api::ClientContext> context = resolve_context(options)) {
+    install::check_cluster(*context, findings);
+  } else if (findings.empty() || !options.context_file.empty() || api::find_context_file()) {
+    findings.push_back({"cluster", "context", tl::make_unexpected(context.error())});
+  }
+  return findings;
+}
+
 void add_doctor_command(CLI::App& app, const GlobalOptions& options) {
+  struct WaitOptions {
+    bool is_enabled = false;
+    std::string timeout = "2m";
+  };
+  constexpr Duration kRetryInterval = 500ms;
   const auto layout = std::make_shared<InstallLayout>();
+  const auto wait = std::make_shared<WaitOptions>();
   CLI::App& command = *app.add_subcommand("doctor", "Check this machine's daemons and the cluster");
   add_layout_options(command, *layout);
-  set_action(command, [&options, layout]() -> Status {
-    std::vector<install::Finding> findings;
-    for (const Role role : install::kDaemonRoles) {
-      if (::access(layout->get_config_file(role).c_str(), F_OK) == 0) {
-        install::check_node(*layout, role, findings);
-      }
-    }
-    if (const Result<api::ClientContext> context = resolve_context(options)) {
-      install::check_cluster(*context, findings);
-    } else if (findings.empty() || !options.context_file.empty() || api::find_context_file()) {
-      findings.push_back({"cluster", "context", tl::make_unexpected(context.error())});
+  CLI::Option* wait_flag =
+      command.add_flag("--wait", wait->is_enabled, "Repeat the checks until none fails");
+  command.add_option("--timeout", wait->timeout, "Limit for --wait")
+      ->type_name("DURATION")
+      ->capture_default_str()
+      ->needs(wait_flag);
+  set_action(command, [=, &options]() -> Status {
+    BLOCKNAT_ASSIGN_OR_RETURN(timeout, parse_bounded_duration("--timeout", wait->timeout, 24h));
+    const MonotonicTime deadline = get_monotonic_time() + (wait->is_enabled ? timeout : 0s);
+    std::vector<install::Finding> findings = run_checks(*layout, options);
+    while (std::ranges::any_of(findings, &install::Finding::is_failure) &&
+           get_monotonic_time() < deadline) {
+      std::this_thread::sleep_for(kRetryInterval);
+      findings = run_checks(*layout, options);
     }
     return print_findings(findings, options);
   });

@@ -26,6 +26,8 @@ const std::vector<Column>& get_columns(const std::string& collection) {
         {"UNDERLAY", "/underlay"},
         {"STATE", "/status/state"},
         {"IN_SYNC", "/status/in_sync"},
+        {"CONDITION", "/status/condition"},
+        {"DETECTION_TIME", "/status/detection_time"},
         {"LAG", "/status/lag"}}},
       {"hosts",
        {{"NAME", "/name"},

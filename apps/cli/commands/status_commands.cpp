@@ -20,18 +20,37 @@ std::string describe_unreachable_controllers(const json::value& status) {
   return names.empty() ? "" : fmt::format(" (unreachable: {})", fmt::join(names, ", "));
 }
 
+std::string_view describe_health(const json::value& status) {
+  if (format_field(status, "/outage") == "yes") {
+    return "outage: tenants cannot connect";
+  }
+  return status.at("healthy").as_bool() ? "healthy" : "degraded";
+}
+
+std::string describe_disconnected_hosts(const json::value& status) {
+  const std::string names = format_field(status, "/hosts/disconnected_names");
+  if (names == "-") {
+    return "";
+  }
+  const json::value& hosts = status.at("hosts");
+  const bool is_truncated =
+      hosts.at("disconnected_names").as_array().size() <
+      hosts.at("total").to_number<std::size_t>() - hosts.at("connected").to_number<std::size_t>();
+  return fmt::format(" (disconnected: {}{})", names, is_truncated ? ", ..." : "");
+}
+
 void print_status(const json::value& status) {
   const auto field = std::bind_front(format_field, std::cref(status));
   const json::array& alerts = status.at("alerts").as_array();
-  fmt::print("Cluster:      {}\n", status.at("healthy").as_bool() ? "healthy" : "degraded");
+  fmt::print("Cluster:      {}\n", describe_health(status));
   fmt::print("Leader:       {} (answered by {})\n", field("/leader"), field("/controller"));
   fmt::print("Revision:     epoch {}, sequence {}\n", field("/revision/epoch"),
              field("/revision/sequence"));
   fmt::print("Controllers:  {}/{} connected{}\n", field("/controllers/connected"),
              field("/controllers/total"), describe_unreachable_controllers(status));
   fmt::print("Borders:      {}/{} in sync\n", field("/borders/in_sync"), field("/borders/total"));
-  fmt::print("Hosts:        {}/{} connected, {} in sync\n", field("/hosts/connected"),
-             field("/hosts/total"), field("/hosts/in_sync"));
+  fmt::print("Hosts:        {}/{} connected, {} in sync{}\n", field("/hosts/connected"),
+             field("/hosts/total"), field("/hosts/in_sync"), describe_disconnected_hosts(status));
   fmt::print("Gateways:     {}\n", field("/gateways"));
   fmt::print("VMs:          {}\n", field("/vms"));
   fmt::print("Blocks:       {} leased, {} free, {} fencing, {} quarantined\n",

@@ -84,7 +84,7 @@ void CertificateService::join_node(const Request& request, const Responder& resp
     throw ApiError(ErrorCode::Unauthenticated, "the join token for {} is revoked", token->name);
   }
   CertificateResponse response = issue_certificates(identity, body);
-  response.identities = registry->get_records();
+  response.identities = list_visible_identities(*registry, token->role);
   if (token->role == Role::Controller) {
     response.bootstrap =
         token->bootstrap && control_plane_.get_cluster_status().committed_revision.sequence == 0;
@@ -116,6 +116,9 @@ CertificateResponse CertificateService::issue_certificates(
         sign_public_key(*store_authority_, subject, "store_public_key", request.store_public_key);
   }
   response.certificate = sign_public_key(authority, subject, "public_key", request.public_key);
+  options_.inventory->record_certificate(
+      {identity.role, identity.name, identity.generation,
+       get_unix_milliseconds() + to_milliseconds(subject.validity)});
   spdlog::info("issued a certificate to {} {}", to_string(identity.role), identity.name);
   return response;
 }

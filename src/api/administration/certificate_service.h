@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "api/administration/client_inventory.h"
 #include "api/router.h"
 #include "controller/interface/control_plane.h"
 #include "pki/certificate_authority.h"
@@ -23,6 +24,8 @@ class CertificateService {
     /// Holds "cluster" and "store". If empty, every request is refused.
     std::filesystem::path authority_directory;
     Duration certificate_validity{};
+    /// Learns of each certificate that is issued.
+    ClientInventory* inventory = nullptr;
   };
 
   static Result<std::unique_ptr<CertificateService>> create(

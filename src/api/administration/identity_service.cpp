@@ -23,6 +23,23 @@ IdentityRecord parse_identity(const std::string& role, const std::string& name) 
   return {require_valid("role", parse_role(role)), name};
 }
 
+void add_expiry_metric(Role role, const std::string& name, std::int64_t expiry_unix_ms,
+                       MetricsWriter& writer) {
+  writer.add_gauge("blocknat_certificate_expiry_timestamp_seconds",
+                   "Earliest expiry among the certificates of a role's running daemons or clients",
+                   static_cast<double>(expiry_unix_ms) / 1000,
+                   {{"role", std::string(to_string(role))}, {"node", name}});
+}
+
+std::vector<IdentityRecord> list_visible_identities(const IdentityRegistry& registry, Role role) {
+  std::vector<IdentityRecord> records = registry.get_records();
+  if (role != Role::Controller && !has_access(role, Access::Viewer)) {
+    std::erase_if(records,
+                  [](const IdentityRecord& record) { return !is_daemon_role(record.role); });
+  }
+  return records;
+}
+
 IdentityService::IdentityService(EventLoop& loop, Router& router, Options options)
     : options_(std::move(options)) {
   const TlsContext& tls = options_.credentials.tls;
@@ -40,7 +57,7 @@ IdentityService::IdentityService(EventLoop& loop, Router& router, Options option
   router.add_route("GET", "/v1/identities", Access::Authenticated,
                    [this](Request& request, const Responder& respond) {
                      observe_certificate(*request.peer);
-                     respond(list_identities());
+                     respond(list_identities(request.peer->role));
                    });
   router.add_route("PUT", "/v1/identities", Access::Authenticated,
                    [this](Request& request, const Responder& respond) {
@@ -60,10 +77,7 @@ IdentityService::IdentityService(EventLoop& loop, Router& router, Options option
 
 void IdentityService::collect_metrics(MetricsWriter& writer) const {
   for (const auto& [role, observation] : earliest_expiries_) {
-    writer.add_gauge("blocknat_certificate_expiry_timestamp_seconds",
-                     "Earliest expiry among the certificates of a role's running daemons",
-                     static_cast<double>(observation.identity.expiry_unix_ms) / 1000,
-                     {{"role", std::string(to_string(role))}, {"node", observation.identity.name}});
+    add_expiry_metric(role, observation.identity.name, observation.identity.expiry_unix_ms, writer);
   }
 }
 
@@ -80,9 +94,10 @@ void IdentityService::observe_certificate(const PeerIdentity& identity) {
   }
 }
 
-HttpResponse IdentityService::list_identities() const {
+HttpResponse IdentityService::list_identities(Role reader_role) const {
   return {.body = serialize_json(IdentityList{
-              .identities = options_.credentials.tls.get_registry()->get_records(),
+              .identities =
+                  list_visible_identities(*options_.credentials.tls.get_registry(), reader_role),
               .time_unix_ms = get_unix_milliseconds(),
               .certificate_validity_ms = to_milliseconds(options_.certificate_validity)})};
 }

@@ -13,6 +13,14 @@ namespace blocknat::api {
 /// Throws ApiError unless `role` and `name` are valid.
 IdentityRecord parse_identity(const std::string& role, const std::string& name);
 
+void add_expiry_metric(Role role, const std::string& name, std::int64_t expiry_unix_ms,
+                       MetricsWriter& writer);
+
+/// Returns the records that a client with `role` may read. Only controllers and viewers get those
+/// of other clients, whose names are tenants' data and whose roles a daemon of release 0.1.0 may
+/// not know.
+std::vector<IdentityRecord> list_visible_identities(const IdentityRegistry& registry, Role role);
+
 /// Serves a controller's identity registry: revocations and controller replacements.
 class IdentityService {
  public:
@@ -41,7 +49,7 @@ class IdentityService {
   };
 
   void observe_certificate(const PeerIdentity& identity);
-  HttpResponse list_identities() const;
+  HttpResponse list_identities(Role reader_role = Role::Controller) const;
   Status merge_identities(const std::string& body) const;
   void revoke_identity(const Request& request, const Responder& respond);
   void replace_controller(const Request& request, const Responder& respond);

@@ -5,6 +5,7 @@
 #include "api/timestamp.h"
 #include "base/address.h"
 #include "config/manifest.h"
+#include "state/resources/flow_cuts.h"
 #include "state/resources/resource_kind.h"
 
 namespace blocknat::api {
@@ -27,8 +28,8 @@ json::object encode_comparable_fields(const proto::Gateway& gateway) {
   json::object& drains = fields["draining_addresses"].emplace_object();
   for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
     drains[to_string(Ipv4Address(drain.address()))] =
-        drain.deadline_unix_ms() < kMaxUnixMilliseconds ? format_timestamp(drain.deadline_unix_ms())
-                                                        : "no deadline";
+        drain.deadline_unix_ms() < kNoDrainDeadline ? format_timestamp(drain.deadline_unix_ms())
+                                                    : "no deadline";
   }
   return fields;
 }

@@ -16,9 +16,19 @@ constexpr std::uint64_t kConfirmationFlowCount = 1000;
 constexpr const char* kNoBorderImpact =
     "the change would delete every border, which stops all traffic";
 
-/// Returns a query for each host that has a detached VM or leases a removed address.
-FlowQueries build_flow_queries(const LeaseMap& leases, const FlowCuts& cuts) {
+/// Returns a query for each host that may have a flow that `cuts` end.
+FlowQueries build_flow_queries(const ResourceSet& resources, const LeaseMap& leases,
+                               const FlowCuts& cuts) {
   FlowQueries queries;
+  for (const proto::IdleFlowFilter& filter : cuts.idle_flows) {
+    std::set<HostId> hosts;
+    for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(filter.gateway_id())) {
+      const HostId host_id(resources.get_vms().find_by_uid(vm_uid)->host_uid());
+      if (hosts.insert(host_id).second) {
+        *queries[host_id].add_affected_idle_flows() = filter;
+      }
+    }
+  }
   for (const FlowCuts::Attachment& attachment : cuts.ended_attachments) {
     queries[HostId(attachment.host_uid)].add_affected_vm_ids(attachment.id);
   }
@@ -43,6 +53,9 @@ std::uint64_t estimate_affected_flows(ApiContext& context, HostId host_id,
   const std::set<std::uint64_t> attachment_ids(query.affected_vm_ids().begin(),
                                                query.affected_vm_ids().end());
   std::set<std::uint32_t> gateway_uids;
+  for (const proto::IdleFlowFilter& filter : query.affected_idle_flows()) {
+    gateway_uids.insert(filter.gateway_id());
+  }
   for (const std::uint32_t address : query.affected_addresses()) {
     if (const proto::Gateway* gateway = resources.find_address_gateway(address)) {
       gateway_uids.insert(gateway->uid());
@@ -77,7 +90,8 @@ void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
         {.flow_count = estimate_live_flows(context), .warnings = json::array(1, kNoBorderImpact)});
     return;
   }
-  const FlowQueries queries = build_flow_queries(context.get_leases(), cuts);
+  const FlowQueries queries =
+      build_flow_queries(context.get_resources(), context.get_leases(), cuts);
   if (queries.empty()) {
     callback({});
     return;
@@ -87,7 +101,12 @@ void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
       [&context, queries, callback = std::move(callback)](const AgentResponses& result) {
         FlowImpact impact{.warnings = describe_unanswered_hosts(context.get_resources(), result)};
         for (const auto& [host_id, response] : result.responses) {
-          impact.flow_count += response.affected_flows();
+          const proto::DiagnosticsRequest& query = queries.at(host_id);
+          const bool is_exact =
+              query.affected_idle_flows().empty() || response.supports_idle_flow_filters();
+          impact.flow_count +=
+              std::max(response.affected_flows(),
+                       is_exact ? 0 : estimate_affected_flows(context, host_id, query));
         }
         for (const HostId host_id : result.unanswered_hosts) {
           impact.flow_count += estimate_affected_flows(context, host_id, queries.at(host_id));

@@ -9,6 +9,7 @@
 #include "api/router.h"
 #include "api/status/status_encoding.h"
 #include "io/clock.h"
+#include "state/resources/access_scope.h"
 #include "state/resources/apply_planner.h"
 
 namespace blocknat::api {
@@ -46,7 +47,8 @@ bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequ
       return table.find_by_name(resource.name()) != nullptr;
     });
   };
-  return !request.prune() && request.deletions().empty() &&
+  return !request.prune() && request.deletions().empty() && request.address_drains().empty() &&
+         are_new(request.hosts(), resources.get_hosts()) &&
          are_new(request.gateways(), resources.get_gateways()) &&
          are_new(request.vms(), resources.get_vms());
 }
@@ -57,6 +59,8 @@ ErrorCode get_error_code(proto::ApplyError::Code code) {
       return ErrorCode::Invalid;
     case proto::ApplyError::NOT_FOUND:
       return ErrorCode::NotFound;
+    case proto::ApplyError::FORBIDDEN:
+      return ErrorCode::Forbidden;
     case proto::ApplyError::CONFLICT:
       return ErrorCode::Conflict;
     case proto::ApplyError::PRECONDITION_FAILED:
@@ -68,6 +72,7 @@ ErrorCode get_error_code(proto::ApplyError::Code code) {
 
 struct ChangeOptions {
   PeerIdentity actor;
+  proto::AccessScope scope;
   bool is_dry_run = false;
   bool is_confirmed = false;
   Duration wait{};
@@ -95,6 +100,13 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
                             "only the role admin may prune, or change settings, borders or hosts"));
   }
   PreparedChange change{.request = std::move(*decoded)};
+  if (!is_unlimited(options.scope)) {
+    *change.request.mutable_scope() = options.scope;
+    // The leader repeats this check on its own state, unless it still runs release 0.1.0.
+    if (const auto status = check_request_scope(resources, change.request); !status) {
+      return tl::make_unexpected(make_error_response(status.error()));
+    }
+  }
   // A log entry with a string that is not UTF-8 could not be decoded.
   change.request.set_actor(fmt::format("{}/{}", to_string(options.actor.role),
                                        config::escape_input(options.actor.name)));
@@ -172,8 +184,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     if (options_.is_dry_run) {
       result_ = std::move(change_.dry_run_result);
       result_["affected_flows"] = impact.flow_count;
-      json::array warnings =
-          list_gateway_warnings(context_.control_plane.get_state(), change_.preview);
+      json::array warnings = list_gateway_warnings(context_.control_plane, change_.preview);
       warnings.insert(warnings.end(), impact.warnings.begin(), impact.warnings.end());
       result_["warnings"] = std::move(warnings);
       send_response(make_json_response(result_));
@@ -202,8 +213,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     revision_ = outcome->revision;
     result_ = encode_change_set(outcome->changes, declared_count_, nullptr);
     result_["revision"] = encode_revision(revision_);
-    result_["warnings"] =
-        list_gateway_warnings(context_.control_plane.get_state(), outcome->changes);
+    result_["warnings"] = list_gateway_warnings(context_.control_plane, outcome->changes);
     if (change_.rollout) {
       commit_time_ = get_monotonic_time();
       poll_rollout();
@@ -251,6 +261,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
 
 void ChangeProcessor::start_change(Request& request, Decoder decode, const Responder& respond) {
   ChangeOptions options{.actor = *request.peer,
+                        .scope = request.scope,
                         .is_dry_run = request.get_flag("dry_run"),
                         .is_confirmed = request.get_flag("confirm"),
                         .wait = request.get_duration("wait", 0s, kMaxWait)};

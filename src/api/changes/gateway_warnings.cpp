@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
 
+#include "api/status/routing_summary.h"
+#include "api/status/service_alerts.h"
 #include "controller/allocation/sharing_policy.h"
 
 namespace blocknat::api {
@@ -104,14 +106,22 @@ void append_timeout_warnings(const proto::Gateway& gateway, json::array& warning
 
 }  // namespace
 
-json::array list_gateway_warnings(const ClusterState& state,
+json::array list_gateway_warnings(const controller::ControlPlane& control_plane,
                                   const proto::ResourceChangeSet& change_set) {
+  const ClusterState& state = control_plane.get_state();
+  const AnnouncedPrefixes prefixes(summarize_borders(control_plane));
   json::array warnings;
   for (const auto& [gateway_uid, gateway] : project_gateways(state.get_resources(), change_set)) {
     if (gateway.declaration != nullptr) {
       append_floor_warning(gateway, warnings);
       append_timeout_warnings(*gateway.declaration, warnings);
       append_address_warnings(state.get_leases(), *gateway.declaration, warnings);
+      if (const auto addresses = prefixes.list_missing_addresses(*gateway.declaration);
+          !addresses.empty()) {
+        warnings.emplace_back(fmt::format(
+            "gateway {}: no border announces {}, so connections from there get no reply",
+            gateway.declaration->name(), summarize_items(addresses, ", ")));
+      }
     }
   }
   return warnings;

@@ -2,13 +2,13 @@
 
 #include <boost/json/array.hpp>
 
-#include "state/cluster_state.h"
+#include "controller/interface/control_plane.h"
 
 namespace blocknat::api {
 
-/// Returns the capacity problems and unsafe timeouts that the gateways touched by `change_set` have
-/// after it. `state` may be the state before the change (a dry run) or after it.
-boost::json::array list_gateway_warnings(const ClusterState& state,
+/// Returns the capacity problems, unsafe timeouts and unannounced addresses that the gateways
+/// touched by `change_set` have after it. The change need not be committed yet.
+boost::json::array list_gateway_warnings(const controller::ControlPlane& control_plane,
                                          const proto::ResourceChangeSet& change_set);
 
 }  // namespace blocknat::api

@@ -8,6 +8,7 @@
 #include "config/json_reader.h"
 #include "config/manifest.h"
 #include "io/clock.h"
+#include "state/resources/flow_cuts.h"
 #include "state/resources/validation.h"
 
 namespace blocknat::api {
@@ -83,7 +84,7 @@ Decoder make_address_drain_decoder(bool is_drained, const Request& request) {
   const std::int64_t current_unix_ms = get_unix_milliseconds();
   const std::int64_t deadline_unix_ms =
       request.get_time("deadline", current_unix_ms, TimeDirection::Future)
-          .value_or(kMaxUnixMilliseconds);
+          .value_or(kNoDrainDeadline);
   if (deadline_unix_ms < current_unix_ms) {
     throw ApiError(ErrorCode::Invalid, "deadline: {} is in the past",
                    format_timestamp(deadline_unix_ms));
@@ -108,9 +109,12 @@ void confirm_borders_down(ApiContext& context, const Request& request, const Res
   const std::vector<std::string> names =
       require_valid("body", decode_body(decode_border_names, request.body));
   context.require_caught_up();
+  // A deleted border takes part in the membership change that removes it.
+  const proto::BorderMembership& membership =
+      context.control_plane.get_state().get_border_membership();
   for (const std::string& name : names) {
-    // A deleted border stays a member until it is drained or confirmed down.
-    if (context.control_plane.get_state().find_member_border(name) == nullptr) {
+    if (std::ranges::count(membership.members(), name, &proto::Border::name) == 0 &&
+        std::ranges::count(membership.previous_members(), name, &proto::Border::name) == 0) {
       context.require_resource<proto::Border>(name);
     }
   }
@@ -137,7 +141,7 @@ void add_change_routes(Router& router, ApiContext& context) {
                                                           const Responder& respond) {
       processor->start_change(request, make_decoder(request), respond);
     };
-    router.add_route(method, path, Access::Orchestrator, handle_request,
+    router.add_route(method, path, Access::ScopedWriter, handle_request,
                      std::move(parameter_names));
   };
   add_route("POST", "/v1/apply", make_manifest_decoder, {"prune"});

@@ -54,6 +54,7 @@ HttpResponse list_resources(ApiContext& context, const Request& request,
   for (auto resource = table.upper_bound(request.get_text("page_token")); resource != table.end();
        ++resource) {
     if (resource->name().starts_with(prefix) && filter.matches_resource(*resource) &&
+        is_in_scope(request.scope, context.get_resources(), *resource) &&
         !page.add_item(encode_with_status(context, *resource), resource->name())) {
       break;
     }
@@ -73,12 +74,12 @@ void add_read_routes(Router& router, ApiContext& context,
   };
   const auto handle_get = [&context, node_role](Request& request, const Responder& respond) {
     if (request.peer->role != node_role || request.peer->name != request.name) {
-      check_access(request.peer, Access::Viewer, "read other resources than itself");
+      check_access(request.peer, Access::ScopedViewer, "read other resources than itself");
     }
-    respond(make_json_response(
-        encode_with_status(context, context.require_resource<Resource>(request.name))));
+    respond(make_json_response(encode_with_status(
+        context, context.require_resource<Resource>(request.name, request.scope))));
   };
-  router.add_route("GET", "/v1/" + collection, Access::Viewer, handle_list,
+  router.add_route("GET", "/v1/" + collection, Access::ScopedViewer, handle_list,
                    std::move(parameter_names));
   router.add_route("GET", "/v1/" + collection + "/{}", Access::Authenticated, handle_get);
 }

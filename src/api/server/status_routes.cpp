@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/server/routes.h"
+#include "api/status/service_alerts.h"
 #include "api/status/status_encoding.h"
 #include "api/status_page/status_page.h"
 #include "base/version.h"
@@ -26,28 +27,46 @@ json::object encode_controllers(const controller::ClusterStatus& cluster) {
           {"members", std::move(members)}};
 }
 
-void get_status(ApiContext& context, const Request& /*request*/, const Responder& respond) {
+json::array encode_alerts(ApiContext& context, const Request& request,
+                          const controller::ClusterStatus& cluster,
+                          std::span<const BorderSummary> borders) {
+  json::array alerts;
+  // Before that, the state may come from an old disk and the borders may not have reported.
+  if (context.has_caught_up) {
+    const bool is_viewer = has_access(request.peer->role, Access::Viewer);
+    for (const ServiceAlert& alert : list_service_alerts(context.control_plane, borders)) {
+      alerts.emplace_back(json::object{
+          {"name", alert.name},
+          {"message",
+           is_viewer || !alert.names_gateways ? alert.message : "some tenants cannot connect"},
+          {"outage", alert.is_outage}});
+    }
+  }
+  for (const controller::Alert& alert : cluster.alerts) {
+    alerts.emplace_back(
+        json::object{{"name", alert.name}, {"message", alert.message}, {"outage", false}});
+  }
+  return alerts;
+}
+
+void get_status(ApiContext& context, const Request& request, const Responder& respond) {
   const controller::ClusterStatus cluster = context.control_plane.get_cluster_status();
   const std::vector<BorderSummary> borders = summarize_borders(context.control_plane);
   const std::size_t in_sync_border_count =
       std::ranges::count_if(borders, &BorderSummary::is_in_sync);
   const HostCounts hosts = count_hosts(context.control_plane);
-  json::array alerts;
-  for (const controller::Alert& alert : cluster.alerts) {
-    alerts.emplace_back(json::object{{"name", alert.name}, {"message", alert.message}});
-  }
+  json::array alerts = encode_alerts(context, request, cluster, borders);
   const bool lacks_borders = borders.empty() && !context.get_resources().get_vms().empty();
-  if (lacks_borders) {
-    alerts.emplace_back(json::object{{"name", "NoHealthyBorder"},
-                                     {"message", "no border is declared, so no VM can connect"}});
-  }
   const bool is_serving = cluster.is_ready && !lacks_borders && !cluster.leader.empty() &&
                           in_sync_border_count == borders.size();
   const bool has_all_controllers =
       std::ranges::all_of(cluster.controllers, &controller::ControllerStatus::is_reachable);
   respond(make_json_response({
-      {"healthy", is_serving && has_all_controllers && hosts.connected == hosts.total &&
-                      cluster.alerts.empty()},
+      {"healthy",
+       is_serving && has_all_controllers && hosts.connected == hosts.total && alerts.empty()},
+      {"outage",
+       std::ranges::any_of(alerts,
+                           [](const json::value& alert) { return alert.at("outage").as_bool(); })},
       {"ready", is_serving && hosts.in_sync == hosts.total},
       {"controller", cluster.name},
       {"leader", cluster.leader},
@@ -55,9 +74,11 @@ void get_status(ApiContext& context, const Request& /*request*/, const Responder
       {"lease_digest", format_digest(context.get_leases().get_digest())},
       {"controllers", encode_controllers(cluster)},
       {"borders", json::object{{"total", borders.size()}, {"in_sync", in_sync_border_count}}},
-      {"hosts",
-       json::object{
-           {"total", hosts.total}, {"connected", hosts.connected}, {"in_sync", hosts.in_sync}}},
+      {"hosts", json::object{{"total", hosts.total},
+                             {"connected", hosts.connected},
+                             {"in_sync", hosts.in_sync},
+                             {"disconnected_names", json::array(hosts.disconnected_names.begin(),
+                                                                hosts.disconnected_names.end())}}},
       {"gateways", context.get_resources().get_gateways().size()},
       {"vms", context.get_resources().get_vms().size()},
       {"blocks", encode_block_counts(count_blocks(context.get_leases()))},

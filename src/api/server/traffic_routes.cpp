@@ -5,6 +5,8 @@
 #include "api/server/routes.h"
 #include "api/server/vm_scope.h"
 #include "api/status/diagnosis.h"
+#include "api/status/routing_summary.h"
+#include "api/status/service_alerts.h"
 #include "api/status/status_encoding.h"
 #include "packet/parse.h"
 
@@ -143,13 +145,17 @@ json::array encode_findings(const DiagnosisInput& input) {
 
 void get_diagnosis(ApiContext& context, Request& request, const Responder& respond) {
   constexpr std::size_t kDestinationCount = 5;
-  const auto& vm = context.require_resource<proto::Vm>(request.name);
+  const auto& vm = context.require_resource<proto::Vm>(request.name, request.scope);
   const controller::ClusterStatus cluster = context.control_plane.get_cluster_status();
+  const auto& gateway = context.require_resource<proto::Gateway>(vm.gateway());
+  const std::vector<BorderSummary> borders = summarize_borders(context.control_plane);
   DiagnosisInput input{
       .vm = vm,
-      .gateway = context.require_resource<proto::Gateway>(vm.gateway()),
+      .gateway = gateway,
       .pool = context.control_plane.get_pool_status(GatewayId(vm.gateway_uid())),
       .alerts = cluster.alerts,
+      .border_outage = describe_border_outage(borders),
+      .unannounced_addresses = AnnouncedPrefixes(borders).list_missing_addresses(gateway),
       .has_leader = !cluster.leader.empty(),
       .is_host_connected =
           context.control_plane.get_host_status(HostId(vm.host_uid())).is_connected,
@@ -176,13 +182,13 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
 }  // namespace
 
 void add_traffic_routes(Router& router, ApiContext& context) {
-  router.add_route("GET", "/v1/flows", Access::Viewer,
+  router.add_route("GET", "/v1/flows", Access::ScopedViewer,
                    std::bind_front(list_flows, std::ref(context)),
                    {"vm", "gateway", "host", "limit"});
-  router.add_route("GET", "/v1/top", Access::Viewer,
+  router.add_route("GET", "/v1/top", Access::ScopedViewer,
                    std::bind_front(list_top_users, std::ref(context)),
                    {"vm", "gateway", "host", "limit", "sort"});
-  router.add_route("GET", "/v1/vms/{}/diagnosis", Access::Viewer,
+  router.add_route("GET", "/v1/vms/{}/diagnosis", Access::ScopedViewer,
                    std::bind_front(get_diagnosis, std::ref(context)));
 }
 

@@ -18,7 +18,8 @@ std::vector<const proto::Vm*> filter_vms(const ApiContext& context, const Reques
   filter.set_gateway_id(gateway == nullptr ? 0 : gateway->uid());
   std::vector<const proto::Vm*> vms;
   const auto add_if_selected = [&](const proto::Vm& vm) {
-    if ((gateway == nullptr || vm.gateway_uid() == gateway->uid()) &&
+    if (is_in_scope(request.scope, context.get_resources(), vm) &&
+        (gateway == nullptr || vm.gateway_uid() == gateway->uid()) &&
         (host == nullptr || vm.host_uid() == host->uid())) {
       vms.push_back(&vm);
     }

@@ -3,10 +3,22 @@
 #include <algorithm>
 
 #include "api/status/cluster_summary.h"
+#include "api/status/routing_summary.h"
+#include "api/status/service_alerts.h"
 #include "io/clock.h"
 
 namespace blocknat::api {
 namespace {
+
+template <typename Alert>
+void collect_conditions(std::span<const char* const> names, const std::vector<Alert>& alerts,
+                        MetricsWriter& writer) {
+  for (const char* name : names) {
+    writer.add_gauge(
+        "blocknat_cluster_condition", "1 while a condition that needs an operator holds.",
+        std::ranges::count(alerts, name, &Alert::name) == 0 ? 0 : 1, {{"condition", name}});
+  }
+}
 
 void collect_control_plane_metrics(const controller::ClusterStatus& cluster,
                                    MetricsWriter& writer) {
@@ -17,12 +29,7 @@ void collect_control_plane_metrics(const controller::ClusterStatus& cluster,
   writer.add_gauge(
       "blocknat_cluster_unreachable_controllers", "Controllers that this controller does not hear.",
       std::ranges::count(cluster.controllers, false, &controller::ControllerStatus::is_reachable));
-  for (const char* name : controller::kAlertNames) {
-    writer.add_gauge(
-        "blocknat_cluster_condition", "1 while a condition that needs an operator holds.",
-        std::ranges::count(cluster.alerts, name, &controller::Alert::name) == 0 ? 0 : 1,
-        {{"condition", name}});
-  }
+  collect_conditions(controller::kAlertNames, cluster.alerts, writer);
 }
 
 void collect_node_metrics(ApiContext& context, MetricsWriter& writer) {
@@ -33,7 +40,10 @@ void collect_node_metrics(ApiContext& context, MetricsWriter& writer) {
     writer.add_gauge("blocknat_cluster_hosts", "Declared hosts by state.", count,
                      {{"state", state}});
   }
-  for (const BorderSummary& summary : summarize_borders(context.control_plane)) {
+  const std::vector<BorderSummary> borders = summarize_borders(context.control_plane);
+  collect_conditions(kServiceAlertNames, list_service_alerts(context.control_plane, borders),
+                     writer);
+  for (const BorderSummary& summary : borders) {
     const MetricsWriter::Labels labels{{"border", summary.border->name()}};
     writer.add_gauge("blocknat_cluster_border_connected",
                      "1 if the border reports to this controller.",
@@ -46,6 +56,11 @@ void collect_node_metrics(ApiContext& context, MetricsWriter& writer) {
     writer.add_gauge("blocknat_cluster_border_lag_seconds",
                      "Age of the oldest log entry that the border has not applied.",
                      to_seconds(summary.report.lag), labels);
+    if (const std::optional<Duration> detection_time = get_detection_time(summary)) {
+      writer.add_gauge("blocknat_cluster_border_detection_time_seconds",
+                       "Time after which the router withdraws the border if it falls silent.",
+                       to_seconds(*detection_time), labels);
+    }
   }
 }
 

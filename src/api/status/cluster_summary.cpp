@@ -6,6 +6,7 @@ namespace blocknat::api {
 namespace {
 
 constexpr Duration kMaxInSyncLag = 1s;
+constexpr std::size_t kMaxDisconnectedNames = 10;
 
 std::string_view get_border_state(const proto::Border& border,
                                   const controller::BorderStatus& report) {
@@ -64,8 +65,13 @@ std::vector<BorderSummary> summarize_borders(const controller::ControlPlane& con
         match == reports.end() ? controller::BorderStatus{} : *match;
     const bool has_wrong_digest = report.applied_revision == state.get_revision() &&
                                   report.lease_digest != state.get_leases().get_digest();
+    proto::BorderHealth health;
+    if (!report.is_connected || !health.ParseFromString(report.health)) {
+      health.Clear();
+    }
     summaries.push_back({.border = &border,
                          .report = report,
+                         .health = std::move(health),
                          .state = get_border_state(border, report),
                          .is_in_sync = report.is_connected && report.is_member &&
                                        report.is_caught_up && report.lag < kMaxInSyncLag &&
@@ -80,6 +86,9 @@ HostCounts count_hosts(controller::ControlPlane& control_plane) {
     const controller::HostStatus status = control_plane.get_host_status(HostId(host.uid()));
     ++counts.total;
     counts.connected += status.is_connected ? 1 : 0;
+    if (!status.is_connected && counts.disconnected_names.size() < kMaxDisconnectedNames) {
+      counts.disconnected_names.push_back(host.name());
+    }
     counts.in_sync += status.is_in_sync() ? 1 : 0;
   }
   return counts;

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "controller/interface/control_plane.h"
+#include "protocol/border_health.pb.h"
 
 /// Aggregates of the observed state, shared by the JSON routes and the metrics.
+
 namespace blocknat::api {
 
 inline constexpr std::array kBlockStates{BlockState::Leased, BlockState::Free, BlockState::Fencing,
@@ -33,6 +35,8 @@ struct BorderSummary {
   const proto::Border* border = nullptr;
   /// Default values if the border has not reported.
   controller::BorderStatus report;
+  /// Empty for a border that is not connected, or that runs release 0.1.0.
+  proto::BorderHealth health;
   /// "down", "joining", "catching_up", "draining", "drained" or "up".
   std::string_view state;
   /// The border is less than a second behind, and its table's digest is right.
@@ -46,6 +50,8 @@ struct HostCounts {
   std::size_t total = 0;
   std::size_t connected = 0;
   std::size_t in_sync = 0;
+  /// The first few, in name order.
+  std::vector<std::string> disconnected_names;
 };
 
 HostCounts count_hosts(controller::ControlPlane& control_plane);

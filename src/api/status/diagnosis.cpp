@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "api/status/service_alerts.h"
+
 namespace blocknat::api {
 namespace {
 
@@ -146,6 +148,23 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
   }
 }
 
+void check_routing(const DiagnosisInput& input, Findings& findings) {
+  if (input.border_outage) {
+    findings.push_back({true, "no_forwarding_border",
+                        fmt::format("No border carries traffic: {}.", *input.border_outage),
+                        "Follow the runbook entry for NoHealthyBorder."});
+  }
+  if (!input.unannounced_addresses.empty()) {
+    findings.push_back(
+        {true, "address_not_announced",
+         fmt::format("No border announces {}, so connections from there get no reply.",
+                     summarize_items(input.unannounced_addresses, ", ")),
+         fmt::format(
+             "Add the prefix to bird.conf on every border, or remove the address from gateway {}.",
+             input.gateway.name())});
+  }
+}
+
 void check_pool(const DiagnosisInput& input, Findings& findings) {
   const std::string& gateway = input.gateway.name();
   const std::string add_address = fmt::format("Add an address to gateway {}.", gateway);
@@ -155,6 +174,11 @@ void check_pool(const DiagnosisInput& input, Findings& findings) {
                                     "is draining or still used by its previous gateway.",
                                     gateway),
                         add_address});
+  } else if (lacks_usable_blocks(input.pool)) {
+    findings.push_back({input.pool.leased_blocks == 0, "pool_revoked",
+                        fmt::format("Gateway {} has no free block: {} of {} are revoked.", gateway,
+                                    input.pool.revoked_blocks, input.pool.total_blocks),
+                        describe_pool_remedy(input)});
   } else if (input.pool.floor_ports_per_vm < input.gateway.min_ports_per_vm()) {
     findings.push_back(
         {false, "floor_reduced",
@@ -243,8 +267,8 @@ std::string format_endpoint(std::uint32_t address, std::uint32_t port) {
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {
   Findings findings;
-  for (const auto run_check :
-       {check_control_plane, check_host, check_pool, check_refusals, check_holds, check_drops}) {
+  for (const auto run_check : {check_control_plane, check_host, check_routing, check_pool,
+                               check_refusals, check_holds, check_drops}) {
     run_check(input, findings);
   }
   std::ranges::sort(findings, {}, [](const Finding& finding) {

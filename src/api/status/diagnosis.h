@@ -15,6 +15,10 @@ struct DiagnosisInput {
   proto::Gateway gateway;
   controller::PoolStatus pool;
   std::vector<controller::Alert> alerts;
+  /// Why no border carries traffic, if none does.
+  std::optional<std::string> border_outage;
+  /// The gateway's addresses that no border announces.
+  std::vector<std::string> unannounced_addresses;
   bool has_leader = true;
   bool is_host_connected = true;
   /// See LeaseMap::do_new_addresses_need_probation.

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "api/status/routing_summary.h"
 #include "api/timestamp.h"
 #include "io/clock.h"
+#include "state/resources/flow_cuts.h"
 
 namespace blocknat::api {
 namespace {
@@ -31,6 +33,31 @@ std::string_view get_host_state(const controller::HostStatus& status,
   return is_heard_by_borders ? "isolated" : "down";
 }
 
+json::value encode_routing(const BorderSummary& border) {
+  if (!border.health.has_routing()) {
+    return nullptr;
+  }
+  const proto::RoutingStatus& routing = border.health.routing();
+  json::array problems;
+  for (const controller::Alert& problem : list_router_problems(border)) {
+    problems.emplace_back(problem.message);
+  }
+  json::array sessions;
+  for (const proto::RouterSession& session : routing.sessions()) {
+    sessions.emplace_back(json::object{{"name", session.name()},
+                                       {"neighbor", session.neighbor_address()},
+                                       {"established", session.established()},
+                                       {"bfd_up", session.bfd_up()}});
+  }
+  json::array prefixes;
+  for (const proto::AnnouncedPrefix& prefix : routing.announced_prefixes()) {
+    prefixes.emplace_back(to_string(Ipv4Prefix{Ipv4Address(prefix.address()), prefix.length()}));
+  }
+  return json::object{{"problems", std::move(problems)},
+                      {"sessions", std::move(sessions)},
+                      {"announced_prefixes", std::move(prefixes)}};
+}
+
 json::object encode_address(const ClusterState& state, const proto::Gateway& gateway,
                             Ipv4Address address) {
   json::object object{{"address", to_string(address)},
@@ -39,7 +66,7 @@ json::object encode_address(const ClusterState& state, const proto::Gateway& gat
     object["used_blocks"] = blocks->blocks.size() - blocks->free_count;
   }
   for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
-    if (drain.address() == address.get_value() && drain.deadline_unix_ms() < kMaxUnixMilliseconds) {
+    if (drain.address() == address.get_value() && drain.deadline_unix_ms() < kNoDrainDeadline) {
       object["deadline"] = format_timestamp(drain.deadline_unix_ms());
     }
   }
@@ -89,6 +116,10 @@ json::object encode_status(ApiContext& context, const proto::Border& border) {
   return {
       {"state", summary.state},
       {"in_sync", summary.is_in_sync},
+      {"condition", summary.health.condition()},
+      {"forwarding", !find_forwarding_obstacle(summary)},
+      {"detection_time", encode_optional_age(get_detection_time(summary))},
+      {"routing", encode_routing(summary)},
       {"drain_requested", border.drained()},
       {"lag", format_age(report.lag)},
       {"last_report_age",

@@ -46,7 +46,12 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
 Status Revoker::confirm_borders_down(const std::vector<std::string>& names,
                                      MonotonicTime current_time) {
   for (const std::string& name : names) {
-    const proto::Border* member = view_.get_state().find_member_border(name);
+    // A deleted border takes part in the membership change that removes it.
+    const auto& previous_members = view_.get_state().get_border_membership().previous_members();
+    const auto previous = std::ranges::find(previous_members, name, &proto::Border::name);
+    const proto::Border* member = previous != previous_members.end()
+                                      ? &*previous
+                                      : view_.get_state().find_member_border(name);
     if (member == nullptr) {
       return make_error("border {} is not a member", name);
     }

@@ -44,6 +44,8 @@ struct BorderStatus {
   std::uint64_t promised_epoch = 0;
   /// The age of the first committed entry that the border has not applied, or zero.
   Duration lag{};
+  /// The last BorderReport.health.
+  std::string health;
 };
 
 /// Block counts of one gateway, over its addresses that are neither draining nor withdrawn.

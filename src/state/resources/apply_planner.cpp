@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "base/result.h"
+#include "state/resources/access_scope.h"
 #include "state/resources/defaults.h"
 #include "state/resources/flow_cuts.h"
 #include "state/resources/resource_kind.h"
@@ -55,6 +56,7 @@ class Planner {
       : resources_(resources), request_(request) {}
 
   tl::expected<proto::ResourceChangeSet, ApplyError> build_plan() {
+    BLOCKNAT_RETURN_IF_ERROR(check_request_scope(resources_, request_));
     BLOCKNAT_RETURN_IF_ERROR(stage_settings());
     BLOCKNAT_RETURN_IF_ERROR(stage_nodes());
     BLOCKNAT_RETURN_IF_ERROR(
@@ -69,6 +71,8 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(gateways_, &ResourceSet::get_gateway_vm_uids));
     BLOCKNAT_RETURN_IF_ERROR(check_unique_underlays());
     BLOCKNAT_RETURN_IF_ERROR(check_unique_addresses());
+    BLOCKNAT_RETURN_IF_ERROR(check_underlays_are_not_public(borders_));
+    BLOCKNAT_RETURN_IF_ERROR(check_underlays_are_not_public(hosts_));
     BLOCKNAT_RETURN_IF_ERROR(check_unique_interfaces());
 
     change_set_.set_actor(request_.actor());
@@ -257,6 +261,42 @@ class Planner {
                                  fmt::format("addresses: {} also belongs to gateway {:?}",
                                              to_string(Ipv4Address(address)), owner->name()));
         }
+      }
+    }
+    return {};
+  }
+
+  /// Rejects an address that is both public and a node's underlay address, if the request adds it
+  /// to the gateway or writes the node. An older conflict does not block other changes.
+  PlanStatus check_underlays_are_not_public(const auto& nodes) const {
+    std::map<std::uint32_t, const proto::Gateway*> added_addresses;
+    for (const auto& [name, gateway] : gateways_.get_writes()) {
+      for (const std::uint32_t address : gateway.addresses()) {
+        const proto::Gateway* owner = resources_.find_address_gateway(address);
+        if (owner == nullptr || owner->uid() != gateway.uid()) {
+          added_addresses[address] = &gateway;
+        }
+      }
+    }
+    if (added_addresses.empty() && nodes.get_writes().empty()) {
+      return {};
+    }
+    for (const auto* node : nodes.list_resources()) {
+      const std::uint32_t address = node->underlay_address();
+      if (const auto added = added_addresses.find(address); added != added_addresses.end()) {
+        return reject_resource(
+            ApplyError::CONFLICT, *added->second,
+            fmt::format("addresses: {} is the underlay address of {} {:?}",
+                        to_string(Ipv4Address(address)),
+                        get_kind_name(make_reference(*node).kind()), node->name()));
+      }
+      const proto::Gateway* owner = resources_.find_address_gateway(address);
+      owner = owner == nullptr ? nullptr : gateways_.find(owner->name());
+      if (owner != nullptr && nodes.is_modified(node->name()) &&
+          std::binary_search(owner->addresses().begin(), owner->addresses().end(), address)) {
+        return reject_resource(ApplyError::CONFLICT, *node,
+                               fmt::format("underlay: {} is a public address of gateway {:?}",
+                                           to_string(Ipv4Address(address)), owner->name()));
       }
     }
     return {};

@@ -1,9 +1,11 @@
 #include "state/resources/flow_cuts.h"
 
 #include <algorithm>
+#include <optional>
 
 #include "base/hash.h"
 #include "state/resources/resource_kind.h"
+#include "state/resources/underlay.h"
 
 namespace blocknat {
 namespace {
@@ -20,6 +22,71 @@ bool deletes_every_border(const ResourceSet& previous, const proto::ResourceChan
          !previous.get_vms().empty();
 }
 
+std::int64_t get_drain_deadline(const proto::Gateway& gateway, std::uint32_t address) {
+  for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
+    if (drain.address() == address) {
+      return drain.deadline_unix_ms();
+    }
+  }
+  return kNoDrainDeadline;
+}
+
+/// Returns the idle time from which a flow counts as cut, if the timeout is shorter than before.
+std::optional<std::uint32_t> get_cut_idle_ms(std::uint32_t previous_ms, std::uint32_t timeout_ms) {
+  if (timeout_ms >= previous_ms) {
+    return std::nullopt;
+  }
+  return timeout_ms - std::min<std::int64_t>(timeout_ms, to_milliseconds(kIdleCutHorizon));
+}
+
+void add_timeout_cuts(const proto::Gateway& previous, const proto::Gateway& gateway,
+                      FlowCuts& cuts) {
+  proto::IdleFlowFilter filter;
+  if (const auto idle_ms = get_cut_idle_ms(previous.tcp_established_timeout_ms(),
+                                           gateway.tcp_established_timeout_ms())) {
+    filter.set_tcp_established_idle_ms(*idle_ms);
+  }
+  if (const auto idle_ms = get_cut_idle_ms(previous.tcp_transitory_timeout_ms(),
+                                           gateway.tcp_transitory_timeout_ms())) {
+    filter.set_tcp_transitory_idle_ms(*idle_ms);
+  }
+  if (const auto idle_ms = get_cut_idle_ms(previous.udp_timeout_ms(), gateway.udp_timeout_ms())) {
+    filter.set_udp_idle_ms(*idle_ms);
+  }
+  if (const auto idle_ms = get_cut_idle_ms(previous.icmp_timeout_ms(), gateway.icmp_timeout_ms())) {
+    filter.set_icmp_idle_ms(*idle_ms);
+  }
+  if (filter.ByteSizeLong() != 0) {
+    filter.set_gateway_id(gateway.uid());
+    cuts.idle_flows.push_back(std::move(filter));
+  }
+}
+
+void add_gateway_cuts(const proto::Gateway& previous, const proto::ResourceChange& change,
+                      FlowCuts& cuts) {
+  const proto::Gateway& gateway = change.gateway();
+  for (const std::uint32_t address : previous.addresses()) {
+    if (!std::binary_search(gateway.addresses().begin(), gateway.addresses().end(), address) ||
+        get_drain_deadline(gateway, address) < get_drain_deadline(previous, address)) {
+      cuts.removed_addresses.push_back(address);
+    }
+  }
+  if (change.has_gateway()) {
+    add_timeout_cuts(previous, gateway, cuts);
+  }
+}
+
+void add_host_cuts(const ResourceSet& resources, const proto::Host& host, FlowCuts& cuts) {
+  const proto::Host* previous = resources.get_hosts().find_by_uid(host.uid());
+  if (previous == nullptr || get_underlay(*previous) == get_underlay(host)) {
+    return;
+  }
+  for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host.uid())) {
+    cuts.ended_attachments.push_back(
+        {resources.get_vms().find_by_uid(vm_uid)->attachment_id(), host.uid()});
+  }
+}
+
 }  // namespace
 
 std::uint64_t FlowCuts::compute_digest() const {
@@ -29,6 +96,9 @@ std::uint64_t FlowCuts::compute_digest() const {
   }
   for (const std::uint32_t address : removed_addresses) {
     digest = combine_hashes(digest, address);
+  }
+  for (const proto::IdleFlowFilter& filter : idle_flows) {
+    digest = combine_hashes(digest, hash_bytes(filter.SerializeAsString()));
   }
   return deletes_every_border ? ~digest : digest;
 }
@@ -45,9 +115,10 @@ FlowCuts find_flow_cuts(const ResourceSet& resources, const proto::ResourceChang
     } else if (change.has_gateway() || change.deletion().kind() == proto::RESOURCE_KIND_GATEWAY) {
       if (const proto::Gateway* gateway =
               resources.get_gateways().find_by_uid(get_change_target(change).uid())) {
-        std::ranges::set_difference(gateway->addresses(), change.gateway().addresses(),
-                                    std::back_inserter(cuts.removed_addresses));
+        add_gateway_cuts(*gateway, change, cuts);
       }
+    } else if (change.has_host()) {
+      add_host_cuts(resources, change.host(), cuts);
     }
   }
   return cuts;

@@ -79,7 +79,7 @@ def test_drain_of_the_last_address_warns_of_refusals(shared_cluster):
     assert "gateway shop has only draining addresses" in result.stderr
 
 
-def test_deletion_of_every_border_needs_confirmation_and_degrades_the_status(cluster):
+def test_deletion_of_every_border_needs_confirmation_and_is_an_outage(cluster):
     [pair] = TcpServer(cluster).open_pairs("vm-0")
     manifest = json.dumps({kind: cluster.get_json("get", kind)[kind] for kind in ("gateways", "hosts", "vms")})
     deletion = ["delete", "borders", "border-0", "border-1", "border-2"]
@@ -92,7 +92,7 @@ def test_deletion_of_every_border_needs_confirmation_and_degrades_the_status(clu
 
     cluster.run_cli(*deletion, "--yes")
     status = cluster.run_cli("status").stdout
-    assert "degraded" in status and "no border is declared" in status
+    assert "outage" in status and "no border is declared" in status
     assert cluster.run_cli("doctor", check=False).returncode == 1
 
 

@@ -2,7 +2,10 @@
 
 import concurrent.futures
 import contextlib
+import json
+import re
 import subprocess
+import time
 
 import pytest
 
@@ -54,6 +57,11 @@ def test_debian_package_runs_a_scenario(tmp_path):
     assert "libssl" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path / "root"], check=True)
     verify_installation(tmp_path / "root/usr", "/usr")
+    # needrestart evaluates the file as Perl, and matches the keys of override_rc against unit names.
+    script = ('our %nrconf; do $ARGV[0]; while (($pattern, $value) = each %{$nrconf{override_rc}}) '
+              '{ print $value if "blocknat-border.service" =~ /$pattern/ }')
+    configuration = tmp_path / "root/usr/share/blocknat/needrestart/blocknat.conf"
+    assert subprocess.check_output(["perl", "-e", script, configuration]) == b"0"
 
 
 def test_doctor_names_what_is_wrong(deployed):
@@ -65,6 +73,61 @@ def test_doctor_names_what_is_wrong(deployed):
     output = host.run_cli("doctor", *host.layout, expected_error="checks failed")
     for advice in f"cannot connect to {deployed.controllers[1].address}", "chmod 600", "systemctl status", " MiB ":
         assert advice in output
+
+
+def test_doctor_and_readyz_fail_on_a_revoked_agent_until_it_is_readmitted(deployed):
+    def get_daemon_result(**options):
+        checks = json.loads(host.run_cli("doctor", *host.layout, "-o", "json", **options))["checks"]
+        return next(check["detail"] for check in checks if check["check"] == "daemon")
+
+    host = deployed.host
+    deployed.admin.run_cli("certificate", "revoke", "agent", "host-0")
+    wait_until(lambda: "reaches no controller" in get_daemon_result(expected_error="checks failed"))
+    host.run_cli("doctor", *host.layout, "--wait", "--timeout", "1s", expected_error="checks failed")
+
+    host.kill_daemon()
+    host.join(deployed.create_token("agent", "host-0"))
+    deployed.start_agent()
+    assert "ready" in host.run_cli("doctor", *host.layout, "--wait", "--timeout", "40s")
+
+
+def test_doctor_waits_until_a_restarted_controller_votes(deployed):
+    controller = deployed.controllers[1]
+    controller.kill_daemon()
+    controller.start_daemon("controller")
+    output = controller.run_cli("doctor", *controller.layout, "--wait", "--timeout", "50s")
+    assert re.search(r"store member +ok +voting", output)
+
+
+def test_client_certificates_are_renewed_on_use_and_tracked_while_idle(new_cluster):
+    def list_expiries(controller):
+        certificates = cluster.admin.get_json("--server", controller.address, "certificate", "list")["certificates"]
+        return {row["name"]: row["expiry_unix_ms"] / 1000 - time.time() for row in certificates}
+
+    def restart_controller(controller, validity):
+        controller.kill_daemon()
+        controller.start_daemon("controller", "--certificate-validity", validity)
+        cluster.wait_until_healthy()
+
+    cluster = new_cluster.deploy("--certificate-validity", "10d")
+    hook, idle_user = cluster.add_machine(), cluster.add_machine()
+    hook.join(cluster.create_token("hypervisor", "host-0"))
+    idle_user.join(cluster.create_token("viewer", "alice"))
+    assert "valid until" in hook.run_cli("certificate", "renew", "--if-due")
+    wait_until(lambda: (cluster.admin.config_directory / "controller/credentials/clients.json").exists()
+               and "alice" in (cluster.admin.config_directory / "controller/credentials/clients.json").read_text())
+    restart_controller(cluster.admin, "100d")
+
+    hook.run_cli("get", "vms")
+
+    expiries = list_expiries(cluster.admin)
+    assert expiries["alice"] < 11 * 86400 and expiries["host-0"] > 99 * 86400
+    metrics = subprocess.check_output(["curl", "-sS", "--noproxy", "*", f"{cluster.admin.address}:9470/metrics"])
+    assert b'blocknat_certificate_expiry_timestamp_seconds{role="viewer",node="alice"}' in metrics
+    restart_controller(cluster.controllers[1], "100d")
+    wait_until(lambda: "alice" in list_expiries(cluster.controllers[1]))
+    cluster.admin.run_cli("certificate", "revoke", "viewer", "alice")
+    assert "alice" not in list_expiries(cluster.admin)
 
 
 def test_doctor_accepts_a_host_that_is_applying_changes(deployed):
@@ -175,6 +238,8 @@ def test_controllers_are_replaced_without_restarting_another_node(deployed):
         wait_until(lambda: any(machine.address in path.read_text() for path in node.directory.rglob("identities.json")))
 
     deployed.controllers[1].start_daemon("controller")  # A replaced machine that comes back is ignored.
+    output = admin.run_cli("doctor", *admin.layout, "--wait", "--timeout", "40s")
+    assert set(re.findall(rf"controller {deployed.controllers[1].address} +(\w+)", output)) == {"warning"}
     admin.kill_daemon()
     context_path = admin.config_directory / "context.yaml"
     context_path.write_text(context_path.read_text().replace(f"{admin.address}:", f"{machine.address}:"))

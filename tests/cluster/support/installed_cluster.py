@@ -4,9 +4,11 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import socket
 import subprocess
+import threading
 
 from dev_cluster import wait_until
 
@@ -20,6 +22,13 @@ def claim_network():
             lock.bind(f"\0blocknat-cluster-{prefix}.0.0".ljust(108, "\0"))
             return prefix, lock
         lock.close()
+
+
+def echo_datagrams(router):
+    """Stands in for a router, which answers each hello of a border. Ends at the shutdown of `router`."""
+    with router, contextlib.suppress(OSError):
+        while (received := router.recvfrom(2048))[0]:
+            router.sendto(*received)
 
 
 class Machine:
@@ -67,6 +76,9 @@ class InstalledCluster:
         self.program_directory = program_directory
         self.directory = directory
         self.prefix, self.network_lock = claim_network()
+        self.router = socket.socket(type=socket.SOCK_DGRAM)
+        self.router.bind((f"{self.prefix}.3.1", 7420))
+        threading.Thread(target=echo_datagrams, args=[self.router], daemon=True).start()
         self.machines = []
         self.controllers = [self.add_machine() for _ in range(3)]
         self.admin = self.controllers[0]
@@ -76,6 +88,8 @@ class InstalledCluster:
     def close(self):
         for machine in self.machines:
             machine.kill_daemon()
+        with contextlib.suppress(OSError):  # An unconnected socket reports ENOTCONN, but wakes its reader.
+            self.router.shutdown(socket.SHUT_RD)
         self.network_lock.close()
 
     def add_machine(self):
@@ -96,7 +110,8 @@ class InstalledCluster:
 
         self.border.join(self.create_token("border", "border-0"), "--underlay", self.border.address)
         config_path = self.border.config_directory / "border.conf"
-        config_path.write_text(config_path.read_text().replace('tun = "nat0"', f'router = "{self.prefix}.3.1"'))
+        config_path.write_text(re.sub(r'tun = .*\n(bird-socket = .*)?', f'router = "{self.prefix}.3.1"\n',
+                                      config_path.read_text()))
         self.border.start_daemon("border")
         self.host.join(self.create_token("agent", "host-0"), "--underlay", self.host.address)
         self.start_agent()

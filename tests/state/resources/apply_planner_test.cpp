@@ -47,6 +47,16 @@ TEST_F(ApplyPlannerTest, RepeatedRequestsChangeNothing) {
   EXPECT_EQ(apply_manifest("delete: [{kind: vm, name: vm-0}]"), 0);
 }
 
+TEST_F(ApplyPlannerTest, LeaderRejectsAHostThatDeclaresAnotherHostsVm) {
+  proto::ApplyRequest request =
+      parse_valid_manifest("vms: [{name: web, gateway: shop, host: host-1, address: 10.0.0.9}]");
+  request.mutable_scope()->set_host("host-1");
+  ASSERT_TRUE(plan_apply(resources, request));
+  apply_manifest("vms: [{name: web, gateway: shop, host: host-0, address: 10.0.0.9}]");
+
+  EXPECT_EQ(plan_apply(resources, request).error().code(), ApplyError::CONFLICT);
+}
+
 TEST_F(ApplyPlannerTest, MovedVmKeepsItsUidAndGetsANewAttachment) {
   const proto::Vm original = get_vm("vm-0");
   apply_manifest(

@@ -1,0 +1,153 @@
+#include "api/administration/client_inventory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "api/administration/identity_service.h"
+#include "base/default_ports.h"
+#include "io/clock.h"
+#include "io/file.h"
+#include "pki/json_codec.h"
+#include "state/resources/validation.h"
+
+namespace blocknat::api {
+
+BOOST_DESCRIBE_STRUCT(ClientCertificate, (), (role, name, generation, expiry_unix_ms))
+
+namespace {
+
+/// The body of /v1/certificates, and the file clients.json in the credentials directory.
+struct ClientCertificateList {
+  std::uint32_t format_version = 1;
+  std::vector<ClientCertificate> certificates;
+};
+BOOST_DESCRIBE_STRUCT(ClientCertificateList, (), (format_version, certificates))
+
+constexpr Duration kFirstPollDelay = 2s;
+constexpr Duration kPollInterval = 1min;
+constexpr Duration kPollTimeout = 10s;
+constexpr Duration kSaveDelay = 1s;
+/// An expired certificate keeps its alert for this long.
+constexpr Duration kExpiredRetention = 30 * 24h;
+constexpr std::size_t kMaxCertificateCount = 200'000;
+
+}  // namespace
+
+ClientInventory::ClientInventory(EventLoop& loop, Router& router, TlsContext tls,
+                                 const std::map<std::string, Ipv4Address>& controllers)
+    : tls_(std::move(tls)),
+      poll_timer_(loop, [this] { poll_peers(); }),
+      save_timer_(loop, [this] { save_certificates(); }),
+      file_writer_(loop) {
+  if (const Result<std::string> text = read_file(get_file_path())) {
+    if (const Status status = merge_certificates(*text); !status) {
+      spdlog::warn("{} is ignored: {}", get_file_path().native(), status.error().message);
+    }
+  }
+  const std::string& own_name = tls_.get_identity().name;
+  for (const auto& [name, address] : controllers) {
+    if (name != own_name) {
+      peer_clients_.push_back(HttpClient::create(loop, {.server = {address, kApiPort},
+                                                        .tls = tls_,
+                                                        .source_address = controllers.at(own_name),
+                                                        .server_role = Role::Controller}));
+    }
+  }
+  poll_timer_.set_timeout(kFirstPollDelay);
+  router.set_peer_observer([this](const PeerIdentity& peer) {
+    record_certificate({peer.role, peer.name, peer.generation, peer.expiry_unix_ms});
+  });
+  router.add_route("GET", "/v1/certificates", Access::Authenticated,
+                   [this](Request& request, const Responder& respond) {
+                     if (request.peer->role != Role::Controller) {
+                       check_access(request.peer, Access::Viewer, "list certificates");
+                     }
+                     respond({.body = serialize_json(
+                                  ClientCertificateList{.certificates = list_certificates()})});
+                   });
+}
+
+void ClientInventory::record_certificate(const ClientCertificate& certificate) {
+  const std::pair key(certificate.role, certificate.name);
+  if (is_daemon_role(certificate.role) || !is_valid_name(certificate.name) ||
+      (certificates_.size() >= kMaxCertificateCount && !certificates_.contains(key))) {
+    return;
+  }
+  ClientCertificate& newest = certificates_[key];
+  if (std::tie(certificate.generation, certificate.expiry_unix_ms) >
+      std::tie(newest.generation, newest.expiry_unix_ms)) {
+    newest = certificate;
+    if (!std::exchange(is_save_scheduled_, true)) {
+      save_timer_.set_timeout(kSaveDelay);
+    }
+  }
+}
+
+void ClientInventory::collect_metrics(MetricsWriter& writer) const {
+  std::set<Role> exported_roles;
+  for (const ClientCertificate& certificate : list_certificates()) {
+    if (exported_roles.insert(certificate.role).second) {
+      add_expiry_metric(certificate.role, certificate.name, certificate.expiry_unix_ms, writer);
+    }
+  }
+}
+
+std::vector<ClientCertificate> ClientInventory::list_certificates() const {
+  const auto registry = tls_.get_registry();
+  const std::int64_t oldest_unix_ms = get_unix_milliseconds() - to_milliseconds(kExpiredRetention);
+  std::vector<ClientCertificate> certificates;
+  for (const auto& [key, certificate] : certificates_) {
+    if (certificate.expiry_unix_ms > oldest_unix_ms &&
+        certificate.generation >=
+            registry->get_record(certificate.role, certificate.name).generation) {
+      certificates.push_back(certificate);
+    }
+  }
+  std::ranges::sort(certificates, {}, &ClientCertificate::expiry_unix_ms);
+  return certificates;
+}
+
+Status ClientInventory::merge_certificates(std::string_view encoded_list) {
+  BLOCKNAT_ASSIGN_OR_RETURN(list, deserialize_json<ClientCertificateList>(encoded_list));
+  if (list.format_version != ClientCertificateList().format_version) {
+    return make_error("unknown format_version={}", list.format_version);
+  }
+  for (const ClientCertificate& certificate : list.certificates) {
+    record_certificate(certificate);
+  }
+  return {};
+}
+
+void ClientInventory::poll_peers() {
+  poll_timer_.set_timeout(kPollInterval);
+  for (const auto& client : peer_clients_) {
+    client->send({.target = "/v1/certificates", .headers = {{"connection", "close"}}}, kPollTimeout,
+                 [this](Result<HttpResponse> response) {
+                   // Other alerts report a peer that is down, and release 0.1.0 has no such route.
+                   if (response && response->status == 200) {
+                     std::ignore = merge_certificates(response->body);
+                   }
+                 });
+  }
+}
+
+void ClientInventory::save_certificates() {
+  is_save_scheduled_ = false;
+  file_writer_.submit_job(
+      [path = get_file_path(), list = ClientCertificateList{.certificates = list_certificates()}] {
+        return write_file_durably(path, serialize_json(list));
+      },
+      [](const Status& status) {
+        if (!status) {
+          spdlog::warn("the client certificates were not saved: {}", status.error().message);
+        }
+      });
+}
+
+std::filesystem::path ClientInventory::get_file_path() const {
+  return tls_.get_directory() / "clients.json";
+}
+
+}  // namespace blocknat::api

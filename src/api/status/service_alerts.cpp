@@ -1,0 +1,115 @@
+#include "api/status/service_alerts.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <map>
+
+#include "api/status/routing_summary.h"
+
+namespace blocknat::api {
+namespace {
+
+using Alerts = std::vector<ServiceAlert>;
+
+void add_gateway_alerts(controller::ControlPlane& control_plane,
+                        std::span<const BorderSummary> borders, Alerts& alerts) {
+  const ResourceSet& resources = control_plane.get_state().get_resources();
+  const AnnouncedPrefixes prefixes(borders);
+  std::vector<std::string> empty_pools;
+  std::vector<std::string> missing_addresses;
+  for (const proto::Gateway& gateway : resources.get_gateways()) {
+    if (resources.get_gateway_vm_uids(gateway.uid()).empty()) {
+      continue;
+    }
+    const controller::PoolStatus pool = control_plane.get_pool_status(GatewayId(gateway.uid()));
+    if (lacks_usable_blocks(pool)) {
+      empty_pools.push_back(pool.total_blocks == 0
+                                ? fmt::format("gateway {} has no active address", gateway.name())
+                                : fmt::format("{} of the {} blocks of gateway {} are fencing or "
+                                              "quarantined, and none is free",
+                                              pool.revoked_blocks, pool.total_blocks,
+                                              gateway.name()));
+    }
+    for (const std::string& address : prefixes.list_missing_addresses(gateway)) {
+      missing_addresses.push_back(fmt::format("{} (gateway {})", address, gateway.name()));
+    }
+  }
+  if (!empty_pools.empty()) {
+    alerts.push_back({.name = "NoUsableBlock",
+                      .message = "tenants cannot connect: " + summarize_items(empty_pools),
+                      .is_outage = true,
+                      .names_gateways = true});
+  }
+  if (!missing_addresses.empty()) {
+    alerts.push_back(
+        {.name = "AddressNotAnnounced",
+         .message = "tenants cannot connect from addresses that no border announces: " +
+                    summarize_items(missing_addresses, ", "),
+         .is_outage = true,
+         .names_gateways = true});
+  }
+}
+
+void add_border_alerts(std::span<const BorderSummary> borders, bool has_hosts, Alerts& alerts) {
+  std::map<std::string, std::vector<std::string>> problems;
+  for (const BorderSummary& border : borders) {
+    if (border.border->drained()) {
+      continue;
+    }
+    const std::string& condition = border.health.condition();
+    if (!condition.empty() && condition != "healthy" && has_hosts) {
+      problems["BorderDegraded"].push_back(
+          fmt::format("{} reports {}", border.border->name(), condition));
+    }
+    for (const controller::Alert& problem : list_router_problems(border)) {
+      problems[problem.name].push_back(problem.message);
+    }
+  }
+  for (const auto& [name, descriptions] : problems) {
+    alerts.push_back({.name = name, .message = summarize_items(descriptions)});
+  }
+}
+
+}  // namespace
+
+std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_plane,
+                                              std::span<const BorderSummary> borders) {
+  const ResourceSet& resources = control_plane.get_state().get_resources();
+  Alerts alerts;
+  if (const auto outage = describe_border_outage(borders); outage && !resources.get_vms().empty()) {
+    alerts.push_back({.name = "NoHealthyBorder",
+                      .message = "tenants cannot connect: " + *outage,
+                      .is_outage = true});
+  }
+  add_gateway_alerts(control_plane, borders, alerts);
+  add_border_alerts(borders, !resources.get_hosts().empty(), alerts);
+  return alerts;
+}
+
+std::optional<std::string> describe_border_outage(std::span<const BorderSummary> borders) {
+  std::vector<std::string> obstacles;
+  for (const BorderSummary& border : borders) {
+    const std::optional<std::string> obstacle = find_forwarding_obstacle(border);
+    if (!obstacle) {
+      return std::nullopt;
+    }
+    obstacles.push_back(fmt::format("{} {}", border.border->name(), *obstacle));
+  }
+  return borders.empty() ? "no border is declared" : summarize_items(obstacles);
+}
+
+bool lacks_usable_blocks(const controller::PoolStatus& pool) {
+  return pool.free_blocks == 0 &&
+         (pool.leased_blocks == 0 || (pool.revoked_blocks != 0 && pool.reserved_blocks != 0));
+}
+
+std::string summarize_items(std::span<const std::string> items, std::string_view separator) {
+  constexpr std::size_t kMaxItemCount = 5;
+  const std::size_t count = std::min(items.size(), kMaxItemCount);
+  return fmt::format(
+      "{}{}", fmt::join(items.first(count), separator),
+      count < items.size() ? fmt::format("{}and {} more", separator, items.size() - count) : "");
+}
+
+}  // namespace blocknat::api

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <span>
+
+#include "api/status/cluster_summary.h"
+
+/// Conditions of the data path, which the control plane's own alerts do not cover.
+namespace blocknat::api {
+
+inline constexpr const char* kServiceAlertNames[] = {"NoHealthyBorder",     "NoUsableBlock",
+                                                     "AddressNotAnnounced", "RouterSessionDown",
+                                                     "BorderDegraded",      "SlowFailureDetection"};
+
+struct ServiceAlert {
+  /// One of kServiceAlertNames.
+  std::string name;
+  std::string message;
+  /// Some or all VMs cannot connect for this reason.
+  bool is_outage = false;
+  /// The message names gateways, which only a viewer may see.
+  bool names_gateways = false;
+};
+
+/// Returns the current alerts, outages first.
+std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_plane,
+                                              std::span<const BorderSummary> borders);
+
+/// Returns why no border carries traffic, if none does.
+std::optional<std::string> describe_border_outage(std::span<const BorderSummary> borders);
+
+/// Returns whether revocations or a lack of addresses leave VMs of `pool` without any block.
+bool lacks_usable_blocks(const controller::PoolStatus& pool);
+
+/// Joins the first few `items`, and counts the others.
+std::string summarize_items(std::span<const std::string> items, std::string_view separator = "; ");
+
+}  // namespace blocknat::api

@@ -1,0 +1,198 @@
+#include "state/resources/access_scope.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "base/address.h"
+#include "state/resources/defaults.h"
+#include "state/resources/table_overlay.h"
+
+namespace blocknat {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+using planning::PlanStatus;
+using planning::reject_resource;
+using proto::ApplyError;
+
+/// Returns whether `request` has a field besides its metadata and those in `allowed_numbers`, so
+/// that a new kind of change is forbidden by default.
+bool has_other_changes(const proto::ApplyRequest& request, std::vector<int> allowed_numbers) {
+  using Request = proto::ApplyRequest;
+  allowed_numbers.insert(allowed_numbers.end(),
+                         {Request::kActorFieldNumber, Request::kTimeUnixMsFieldNumber,
+                          Request::kExpectedCutsDigestFieldNumber, Request::kScopeFieldNumber});
+  std::vector<const google::protobuf::FieldDescriptor*> fields;
+  Request::GetReflection()->ListFields(request, &fields);
+  return std::ranges::any_of(fields, [&](const auto* field) {
+    return std::ranges::count(allowed_numbers, field->number()) == 0;
+  });
+}
+
+PlanStatus check_vm_host(const ResourceSet& resources, const std::string& vm_name,
+                         const std::string& host) {
+  const proto::Vm* current = resources.get_vms().find_by_name(vm_name);
+  if (current == nullptr || current->host() == host) {
+    return {};
+  }
+  return reject_resource(
+      ApplyError::CONFLICT, *current,
+      fmt::format("is declared on host {:?}; that host or an orchestrator must delete or move it",
+                  current->host()));
+}
+
+PlanStatus check_host_request(const ResourceSet& resources, const proto::ApplyRequest& request) {
+  const std::string& host = request.scope().host();
+  const bool deletes_only_vms =
+      std::all_of(request.deletions().begin(), request.deletions().end(),
+                  [](const auto& deletion) { return deletion.kind() == proto::RESOURCE_KIND_VM; });
+  if (!deletes_only_vms ||
+      has_other_changes(request, {proto::ApplyRequest::kVmsFieldNumber,
+                                  proto::ApplyRequest::kDeletionsFieldNumber})) {
+    return reject_request(
+        ApplyError::FORBIDDEN,
+        fmt::format("hypervisor {:?} may only declare and delete the VMs on that host", host));
+  }
+  for (const proto::Vm& vm : request.vms()) {
+    if (vm.host() != host) {
+      return reject_resource(
+          ApplyError::FORBIDDEN, vm,
+          fmt::format("host: hypervisor {:?} may not declare a VM on {:?}", host, vm.host()));
+    }
+    BLOCKNAT_RETURN_IF_ERROR(check_vm_host(resources, vm.name(), host));
+  }
+  for (const proto::ResourceReference& deletion : request.deletions()) {
+    BLOCKNAT_RETURN_IF_ERROR(check_vm_host(resources, deletion.name(), host));
+  }
+  return {};
+}
+
+/// The errors do not tell another tenant's resource from one that does not exist.
+class TenantRequestChecker {
+ public:
+  TenantRequestChecker(const ResourceSet& resources, const proto::AccessScope& scope)
+      : resources_(resources), scope_(scope) {}
+
+  PlanStatus check_request(const proto::ApplyRequest& request) const {
+    if (has_other_changes(request, {proto::ApplyRequest::kGatewaysFieldNumber,
+                                    proto::ApplyRequest::kVmsFieldNumber,
+                                    proto::ApplyRequest::kAddressDrainsFieldNumber})) {
+      return reject_request(
+          ApplyError::FORBIDDEN,
+          fmt::format("tenant {:?} may only update its gateways and VMs, and drain its addresses",
+                      scope_.tenant()));
+    }
+    for (const proto::Gateway& gateway : request.gateways()) {
+      BLOCKNAT_RETURN_IF_ERROR(check_gateway(gateway));
+    }
+    for (const proto::Vm& vm : request.vms()) {
+      BLOCKNAT_RETURN_IF_ERROR(check_vm(vm));
+    }
+    for (const proto::AddressDrain& drain : request.address_drains()) {
+      if (!owns_resource(resources_.find_address_gateway(drain.address()))) {
+        return reject_request(ApplyError::FORBIDDEN,
+                              describe_foreign(to_string(Ipv4Address(drain.address()))));
+      }
+    }
+    return {};
+  }
+
+ private:
+  bool owns_resource(const auto* resource) const {
+    return resource != nullptr && is_in_scope(scope_, resources_, *resource);
+  }
+
+  std::string describe_foreign(std::string_view subject) const {
+    return fmt::format("{} does not belong to tenant {:?}", subject, scope_.tenant());
+  }
+
+  PlanStatus check_gateway(const proto::Gateway& gateway) const {
+    const proto::Gateway* current = resources_.get_gateways().find_by_name(gateway.name());
+    if (!owns_resource(current)) {
+      return reject_resource(ApplyError::FORBIDDEN, gateway, describe_foreign("it"));
+    }
+    for (const std::uint32_t address : gateway.addresses()) {
+      if (!owns_resource(resources_.find_address_gateway(address))) {
+        return reject_resource(ApplyError::FORBIDDEN, gateway,
+                               describe_foreign("addresses: " + to_string(Ipv4Address(address))));
+      }
+    }
+    const auto& rules = gateway.denied_destinations();
+    if (gateway.flow_log() != current->flow_log() ||
+        !std::equal(rules.begin(), rules.end(), current->denied_destinations().begin(),
+                    current->denied_destinations().end(), MessageDifferencer::Equals)) {
+      return reject_resource(ApplyError::FORBIDDEN, gateway,
+                             "a tenant may not change flow_log or denied_destinations");
+    }
+    return {};
+  }
+
+  PlanStatus check_vm(const proto::Vm& vm) const {
+    const proto::Vm* current = resources_.get_vms().find_by_name(vm.name());
+    if (!owns_resource(current)) {
+      return reject_resource(ApplyError::FORBIDDEN, vm, describe_foreign("it"));
+    }
+    if (!owns_resource(resources_.get_gateways().find_by_name(vm.gateway()))) {
+      return reject_resource(ApplyError::FORBIDDEN, vm,
+                             describe_foreign(fmt::format("gateway: {:?}", vm.gateway())));
+    }
+    if (!MessageDifferencer::Equals(extract_placement(vm), extract_placement(*current))) {
+      return reject_resource(ApplyError::FORBIDDEN, vm, "a tenant may change only its gateway");
+    }
+    return {};
+  }
+
+  /// Returns `vm` without its gateway and without the fields that the planner owns.
+  static proto::Vm extract_placement(proto::Vm vm) {
+    vm.clear_gateway();
+    vm.clear_gateway_uid();
+    vm.clear_host_uid();
+    vm.clear_uid();
+    vm.clear_generation();
+    vm.clear_attachment_id();
+    vm.clear_suspended();
+    vm.set_next_hop(vm.next_hop() == 0 ? kDefaultNextHop.get_value() : vm.next_hop());
+    return vm;
+  }
+
+  const ResourceSet& resources_;
+  const proto::AccessScope& scope_;
+};
+
+}  // namespace
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::Border& /*border*/) {
+  return is_unlimited(scope);
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::Host& host) {
+  return is_unlimited(scope) || host.name() == scope.host();
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::Gateway& gateway) {
+  return is_unlimited(scope) || gateway.tenant() == scope.tenant();
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
+                 const proto::Vm& vm) {
+  return is_unlimited(scope) || vm.host() == scope.host() ||
+         is_in_scope(scope, resources, *resources.get_gateways().find_by_uid(vm.gateway_uid()));
+}
+
+PlanStatus check_request_scope(const ResourceSet& resources, const proto::ApplyRequest& request) {
+  switch (request.scope().owner_case()) {
+    case proto::AccessScope::kHost:
+      return check_host_request(resources, request);
+    case proto::AccessScope::kTenant:
+      return TenantRequestChecker(resources, request.scope()).check_request(request);
+    case proto::AccessScope::OWNER_NOT_SET:
+      break;
+  }
+  return {};
+}
+
+}  // namespace blocknat

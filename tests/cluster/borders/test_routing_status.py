@@ -1,0 +1,96 @@
+"""What status, diagnose and doctor say about real BGP and BFD sessions."""
+
+import re
+import shutil
+
+import pytest
+
+from api_session import ApiSession
+from dev_cluster import wait_until
+from test_bgp_routing import BIRD, BIRD_DIRECTORY, ROUTER_CONFIG, make_border_config, start_bird
+
+pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
+BORDER_NAMES = ["border-0", "border-1", "border-2"]
+
+
+class RoutedCluster:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.api = ApiSession(cluster)
+        self.daemons = {}
+        shutil.copy(BIRD_DIRECTORY / "blocknat.conf", cluster.directory)
+        self.start_router(ROUTER_CONFIG)
+        for index, name in enumerate(BORDER_NAMES):
+            self.daemons[name] = start_bird(cluster, name, make_border_config(index))
+            (self.get_data_directory(name) / "bird.ctl").symlink_to(cluster.directory / f"{name}.ctl")
+
+    def get_data_directory(self, name):
+        [lock_path] = self.cluster.directory.glob(f"**/{name}/**/border.lock")
+        return lock_path.parent
+
+    def start_router(self, config):
+        self.daemons["router"] = start_bird(self.cluster, "router", config)
+
+    def stop_bird(self, name):
+        self.daemons[name].kill()
+        self.daemons.pop(name).wait()
+
+    def get_alerts(self):
+        return {alert["name"]: alert["message"] for alert in self.api.get("/v1/status")["alerts"]}
+
+    def wait_for_alerts(self, *names):
+        wait_until(lambda: set(self.get_alerts()) == set(names), timeout=40, description=f"alerts {names}")
+        return self.get_alerts()
+
+    def run_doctor(self):
+        return self.cluster.run_cli("doctor", "--config-directory", self.cluster.directory / "none", check=False)
+
+
+@pytest.fixture
+def routed(create_cluster):
+    """The borders keep their static default routes, so only BIRD can tell them about their sessions."""
+    created = RoutedCluster(create_cluster().start("--borders", len(BORDER_NAMES), "--external-routing",
+                                                   "--border-argument=--bird-socket=bird.ctl"))
+    wait_until(lambda: all(border["status"]["detection_time"] for border in created.api.get("/v1/borders")["borders"]))
+    created.wait_for_alerts()
+    yield created
+    for name in list(created.daemons):
+        created.stop_bird(name)
+
+
+def test_unannounced_address_and_lost_sessions_are_outages(routed):
+    assert routed.api.get("/v1/borders/border-0")["status"]["routing"]["announced_prefixes"] == ["203.0.113.0/24"]
+    assert routed.run_doctor().returncode == 0
+    assert "No problem found" in routed.cluster.run_cli("diagnose", "vm", "vm-2").stdout
+
+    result = routed.api.update_resource("/v1/gateways/blog", addresses=["198.18.0.1"])
+    assert "no border announces 198.18.0.1" in str(result["warnings"])
+    assert "error [address_not_announced]" in routed.cluster.run_cli("diagnose", "vm", "vm-2").stdout
+    assert "No problem found" in routed.cluster.run_cli("diagnose", "vm", "vm-0").stdout
+    assert "198.18.0.1 (gateway blog)" in routed.wait_for_alerts("AddressNotAnnounced")["AddressNotAnnounced"]
+
+    routed.stop_bird("border-0")
+    alerts = routed.wait_for_alerts("AddressNotAnnounced", "RouterSessionDown")
+    assert "BIRD on border-0 is not running" in alerts["RouterSessionDown"]
+
+    routed.stop_bird("router")
+    assert "border-1 has no established BGP session" in wait_until(lambda: routed.get_alerts().get("NoHealthyBorder"))
+    assert "outage: tenants cannot connect" in routed.cluster.run_cli("status").stdout
+    assert "error [no_forwarding_border]" in routed.cluster.run_cli("diagnose", "vm", "vm-0").stdout
+
+
+@pytest.mark.parametrize("router_bfd, expected_cause", [
+    ('protocol bfd { interface "*" { min rx interval 750 ms; min tx interval 60 ms; }; }', "BFD detection time"),
+    ("", "BFD is not up")])
+def test_doctor_fails_if_the_router_would_detect_a_silent_border_too_late(routed, router_bfd, expected_cause):
+    routed.stop_bird("router")
+    config = re.sub(r"protocol bfd .*", router_bfd, ROUTER_CONFIG)
+    routed.start_router(config if router_bfd else config.replace("bfd on;", ""))
+
+    wait_until(lambda: expected_cause in (alerts := routed.get_alerts()).get("SlowFailureDetection", "")
+               and len(alerts) == 1, timeout=40)
+    result = routed.run_doctor()
+    assert result.returncode == 1 and "SlowFailureDetection" in result.stdout
+    multiplier = int(re.search(r"(?:MULTIPLIER =|multiplier) (\d);", (BIRD_DIRECTORY / "blocknat.conf").read_text())[1])
+    wait_until(lambda: routed.cluster.get_metric("controller-0", "blocknat_cluster_border_detection_time_seconds",
+                                                 border="border-0") == (0.75 * multiplier if router_bfd else 9))
