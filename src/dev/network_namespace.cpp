@@ -2,19 +2,14 @@
 
 #include <fcntl.h>
 #include <sched.h>
-#include <sys/mman.h>
 
 #include <future>
 
-#include "io/child_process.h"
 #include "io/file.h"
+#include "io/script_runner.h"
 
 namespace blocknat::dev {
 namespace {
-
-std::string get_descriptor_path(const FileDescriptor& descriptor) {
-  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor.get());
-}
 
 /// Runs `function` on a temporary thread, so that it may change its network namespace.
 template <typename Function>
@@ -50,18 +45,10 @@ NetworkNamespace NetworkNamespace::open_current() {
 }
 
 Status NetworkNamespace::run_ip_commands(const std::string& commands) const {
-  const FileDescriptor input(memfd_create("ip-commands", MFD_CLOEXEC));
-  const FileDescriptor output(memfd_create("ip-output", MFD_CLOEXEC));
-  BLOCKNAT_RETURN_IF_ERROR(write_all(input.get(), commands));
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      process, ChildProcess::start({.arguments = {"ip", "-batch", get_descriptor_path(input)},
-                                    .log_path = get_descriptor_path(output),
-                                    .network_namespace = descriptor_.get()}));
-  if (process.wait_for_exit(30s) != 0) {
-    return make_error("ip failed: {}in the commands:\n{}",
-                      read_file(get_descriptor_path(output)).value_or(""), commands);
-  }
-  return {};
+  return run_script({"ip", "-batch"}, commands, descriptor_.get()).map_error([&](Error error) {
+    error.message += "in the commands:\n" + commands;
+    return error;
+  });
 }
 
 Status NetworkNamespace::set_parameters(
