@@ -2,7 +2,6 @@
 
 #include <array>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "agent/nat/translator.h"
@@ -31,17 +30,16 @@ class DemandReporter {
   bool collect_demands(MonotonicTime current_time);
   /// Sets `demands` of `report`.
   void fill_report(proto::AgentReport& report) const;
-  /// Tells the translator which gateways deny or recall blocks according to `update`.
-  void apply_pool_status(const proto::AgentUpdate& update, MonotonicTime current_time);
-  /// Makes the next update replace the pool statuses that the translator inherited in a handover.
-  void track_imported_pools(const proto::HostConfig& config);
+  /// Tells the translator for which VMs in `config` `update` denies or recalls blocks.
+  void apply_pool_status(const proto::AgentUpdate& update, const proto::HostConfig& config,
+                         MonotonicTime current_time);
 
   bool has_demand() const { return !unsatisfied_demands_.empty(); }
-  /// Returns true if a gateway that has not denied this host has an unsatisfied demand.
+  /// Returns true if a VM that has not been denied has an unsatisfied demand.
   bool has_grantable_demand() const;
   bool has_urgent_demand() const;
   /// Returns whether other hosts may be waiting for the blocks that this one releases.
-  bool has_constrained_pool() const { return !constrained_gateways_.empty(); }
+  bool has_constrained_pool() const { return !pool_statuses_.empty(); }
 
   const GrantLatencies& get_grant_latencies() const { return grant_latencies_; }
 
@@ -51,14 +49,16 @@ class DemandReporter {
     std::uint32_t leased_block_count = 0;
   };
 
-  void time_request(const nat::GatewayDemand& demand, MonotonicTime current_time);
+  bool is_denied(VmId vm_id) const;
+  void time_request(const nat::VmDemand& demand, MonotonicTime current_time);
 
   nat::Translator& translator_;
-  std::vector<nat::GatewayDemand> unsatisfied_demands_;
-  std::set<GatewayId> denied_gateways_;
-  /// Gateways whose PoolStatus is not the default.
-  std::vector<GatewayId> constrained_gateways_;
-  std::map<GatewayId, Request> requests_;
+  std::vector<nat::VmDemand> unsatisfied_demands_;
+  /// Those that are not the default.
+  std::map<VmId, nat::PoolStatus> pool_statuses_;
+  std::map<VmId, Request> requests_;
+  /// An earlier controller would take each VM's demand for that of its gateway.
+  bool are_vm_leases_enabled_ = false;
   GrantLatencies grant_latencies_;
 };
 

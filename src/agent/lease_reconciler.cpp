@@ -3,6 +3,30 @@
 #include <utility>
 
 namespace blocknat::agent {
+namespace {
+
+nat::LeaseState to_lease_state(proto::Lease::State state) {
+  return state == proto::Lease::ACTIVE     ? nat::LeaseState::Active
+         : state == proto::Lease::DRAINING ? nat::LeaseState::Draining
+                                           : nat::LeaseState::Withdrawn;
+}
+
+nat::LeaseConfig to_lease_config(const proto::Lease& lease) {
+  nat::LeaseConfig config{.id = LeaseId(lease.lease_id()),
+                          .gateway_id = GatewayId(lease.gateway_id()),
+                          .address = Ipv4Address(lease.address()),
+                          .first_port = static_cast<std::uint16_t>(lease.first_port()),
+                          .port_count = static_cast<std::uint16_t>(lease.port_count()),
+                          .state = to_lease_state(lease.state()),
+                          .needs_probation = lease.needs_probation(),
+                          .min_probation = lease.probation_ms() * 1ms};
+  for (const std::uint64_t vm_id : lease.vm_ids()) {
+    config.vm_ids.emplace_back(vm_id);
+  }
+  return config;
+}
+
+}  // namespace
 
 void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPosition revision,
                                    MonotonicTime current_time) {
@@ -15,21 +39,8 @@ void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPositio
     max_probation_revision_ = revision;
   }
   entry->second.lease.set_state(lease.state());
-  if (lease.state() == proto::Lease::ACTIVE || lease.state() == proto::Lease::DRAINING) {
-    translator_.add_lease({.id = lease_id,
-                           .gateway_id = GatewayId(lease.gateway_id()),
-                           .address = Ipv4Address(lease.address()),
-                           .first_port = static_cast<std::uint16_t>(lease.first_port()),
-                           .is_draining = lease.state() == proto::Lease::DRAINING,
-                           .needs_probation = lease.needs_probation(),
-                           .min_probation = lease.probation_ms() * 1ms},
-                          current_time);
-  } else if (is_new) {
-    // No flow has ever used it.
-    has_new_release_ |= released_ids_.insert(lease_id).second;
-  } else {
-    withdraw_lease(lease_id, current_time);
-  }
+  entry->second.is_withdrawn = to_lease_state(lease.state()) == nat::LeaseState::Withdrawn;
+  translator_.add_lease(to_lease_config(entry->second.lease), current_time);
 }
 
 void LeaseReconciler::remove_lease(LeaseId lease_id, MonotonicTime current_time) {
@@ -103,14 +114,15 @@ void LeaseReconciler::export_state(proto::HandoverHost& state) const {
   }
 }
 
-void LeaseReconciler::import_state(const proto::HandoverHost& state, tunnel::LogPosition revision) {
-  max_probation_revision_ = revision;
+void LeaseReconciler::import_state(const proto::HandoverHost& state, tunnel::LogPosition revision,
+                                   MonotonicTime current_time) {
   for (const proto::HandoverLease& exported : state.leases()) {
     const LeaseId lease_id(exported.lease().lease_id());
-    leases_[lease_id] = {exported.lease(), revision,
-                         exported.lease().state() == proto::Lease::WITHDRAWN};
     if (exported.released()) {
+      leases_[lease_id] = {exported.lease(), revision};
       released_ids_.insert(lease_id);
+    } else {
+      update_lease(exported.lease(), revision, current_time);
     }
   }
 }

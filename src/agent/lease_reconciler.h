@@ -49,8 +49,9 @@ class LeaseReconciler {
   const std::map<LeaseId, HeldLease>& get_leases() const { return leases_; }
 
   void export_state(proto::HandoverHost& state) const;
-  /// Requires the translator's state to be imported too.
-  void import_state(const proto::HandoverHost& state, tunnel::LogPosition revision);
+  /// Adds the unreleased leases to the translator, whose VMs are declared already.
+  void import_state(const proto::HandoverHost& state, tunnel::LogPosition revision,
+                    MonotonicTime current_time);
 
  private:
   nat::Translator& translator_;

@@ -28,6 +28,10 @@ proto::VmUsage to_vm_usage(const nat::VmStatus& vm, MonotonicTime current_time) 
   usage.set_created_flows(vm.created_flows);
   usage.set_idle_expired_flows(vm.idle_expired_flows);
   usage.set_spoofed_packets(vm.spoofed_packets);
+  usage.set_outbound_packets(vm.outbound_packets);
+  usage.set_outbound_bytes(vm.outbound_bytes);
+  usage.set_inbound_packets(vm.inbound_packets);
+  usage.set_inbound_bytes(vm.inbound_bytes);
   for (std::size_t index = 0; index < vm.refusals.values.size(); ++index) {
     if (vm.refusals.values[index] != 0) {
       const std::string reason(to_string(static_cast<nat::RefusalReason>(index)));
@@ -127,7 +131,7 @@ bool matches_idle_filter(const proto::IdleFlowFilter& filter, const nat::FlowInf
   if (flow.protocol != IpProtocol::Tcp) {
     return filter.has_icmp_idle_ms() && idle_ms >= filter.icmp_idle_ms();
   }
-  return nat::has_established_timeout(flow.state)
+  return flow::has_established_timeout(flow.state)
              ? filter.has_tcp_established_idle_ms() && idle_ms >= filter.tcp_established_idle_ms()
              : filter.has_tcp_transitory_idle_ms() && idle_ms >= filter.tcp_transitory_idle_ms();
 }

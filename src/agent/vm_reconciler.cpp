@@ -13,8 +13,32 @@ auto get_identity(const proto::Vm& vm) {
                     vm.interface());
 }
 
+flow::AddressPrefix make_prefix(std::uint32_t address, std::uint32_t length) {
+  return {address, static_cast<std::uint32_t>(~std::uint64_t{0} << (32 - std::min(length, 32U)))};
+}
+
+nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
+  const proto::Vm& vm = attachment.vm;
+  nat::VmConfig config{.id = VmId(vm.attachment_id()),
+                       .gateway_id = GatewayId(vm.gateway_uid()),
+                       .address = Ipv4Address(vm.address()),
+                       .port_handle = attachment.port,
+                       .is_suspended = vm.suspended()};
+  for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {
+    config.additional_prefixes.push_back(make_prefix(prefix.address(), prefix.length()));
+  }
+  return config;
+}
+
 nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
   const proto::Gateway& gateway = config.gateway();
+  std::vector<flow::DeniedDestination> denied_destinations;
+  for (const proto::DestinationRule& rule : gateway.denied_destinations()) {
+    denied_destinations.push_back({make_prefix(rule.address(), rule.prefix_length()),
+                                   static_cast<std::uint16_t>(rule.first_port()),
+                                   static_cast<std::uint16_t>(rule.last_port()),
+                                   static_cast<std::uint8_t>(rule.protocol())});
+  }
   return {.id = GatewayId(gateway.uid()),
           .block_size = gateway.block_size(),
           .min_ports_per_vm = config.floor_ports_per_vm(),
@@ -26,7 +50,8 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
           .tcp_transitory_timeout = gateway.tcp_transitory_timeout_ms() * 1ms,
           .udp_timeout = gateway.udp_timeout_ms() * 1ms,
           .icmp_timeout = gateway.icmp_timeout_ms() * 1ms,
-          .flow_log = gateway.flow_log()};
+          .flow_log = gateway.flow_log(),
+          .denied_destinations = std::move(denied_destinations)};
 }
 
 }  // namespace
@@ -39,8 +64,15 @@ void VmReconciler::apply_config(const proto::HostConfig& config, MonotonicTime c
   remove_undeclared_vms(config, current_time);
   apply_gateways(config, current_time);
   for (const proto::Vm& vm : config.vms()) {
-    if (!attachments_.contains(VmId(vm.attachment_id()))) {
+    const auto entry = attachments_.find(VmId(vm.attachment_id()));
+    if (entry == attachments_.end()) {
       attach_vm(vm, current_time);
+    } else if (Attachment& attachment = entry->second;
+               attachment.error.empty() &&
+               attachment.vm.SerializeAsString() != vm.SerializeAsString()) {
+      attachment.vm = vm;
+      const Status status = add_to_translator(attachment, current_time);
+      attachment.error = status ? "" : status.error().message;
     }
   }
 }
@@ -126,12 +158,7 @@ void VmReconciler::attach_vm(const proto::Vm& vm, MonotonicTime current_time) {
 }
 
 Status VmReconciler::add_to_translator(Attachment& attachment, MonotonicTime current_time) {
-  const Result<nat::VmIndex> vm_index =
-      translator_.add_vm({.id = VmId(attachment.vm.attachment_id()),
-                          .gateway_id = GatewayId(attachment.vm.gateway_uid()),
-                          .address = Ipv4Address(attachment.vm.address()),
-                          .port_handle = attachment.port},
-                         current_time);
+  const Result<nat::VmIndex> vm_index = translator_.add_vm(to_vm_config(attachment), current_time);
   if (!vm_index) {
     ports_.close_port(attachment.port, {host_index_, attachment.vm_index});
     return tl::make_unexpected(vm_index.error());

@@ -27,7 +27,8 @@ void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
 }
 
 void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& error,
-                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint, TcpShift shift) {
+                        const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint,
+                        TcpShift shift) {
   constexpr std::size_t kMaxIpv4HeaderLength = 60;
   const auto quote =
       packet.first(error.total_length).subspan(error.ip_header_length + sizeof(IcmpHeader));
@@ -44,9 +45,10 @@ void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& erro
     rewrite_endpoint<EndpointRole::Source>(headers.data(), quoted, endpoint, 0);
   }
   if (quoted.protocol == IpProtocol::Tcp && !shift.is_zero()) {
-    rewrite_tcp_header(headers.data() + quoted.ip_header_length,
-                       outer_role == EndpointRole::Source ? EndpointRole::Destination : EndpointRole::Source,
-                       shift, UINT16_MAX);
+    rewrite_tcp_header(
+        headers.data() + quoted.ip_header_length,
+        outer_role == EndpointRole::Source ? EndpointRole::Destination : EndpointRole::Source,
+        shift, UINT16_MAX);
   }
   std::copy_n(headers.begin(), copy_length, quote.begin());
   fill_transport_checksum(packet);

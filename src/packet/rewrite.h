@@ -79,7 +79,7 @@ void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
 /// `shift` applies to the numbers of that endpoint in a quoted TCP segment.
 void rewrite_icmp_error(std::span<std::uint8_t> packet, const ParsedPacket& error,
                         const ParsedPacket& quoted, EndpointRole outer_role, Endpoint endpoint,
- TcpShift shift = {});
+                        TcpShift shift = {});
 
 /// Returns the sequence number of the TCP segment that an ICMP error quotes.
 std::uint32_t read_quoted_sequence(const std::uint8_t* packet, const ParsedPacket& error,

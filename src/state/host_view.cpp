@@ -36,9 +36,7 @@ void HostView::fill_report(proto::AgentReport& report) const {
   *report.mutable_applied_revision() = to_proto(revision_);
   report.set_config_digest(config_digest_);
   report.set_lease_digest(lease_digest_);
-  proto::NodeVersion& version = *report.mutable_node_version() = make_node_version();
-  // This agent shares each block among its VMs.
-  version.set_features(version.features() & ~to_mask(Feature::VmLeases));
+  *report.mutable_node_version() = make_node_version();
 }
 
 proto::AgentUpdate HostView::export_update() const {

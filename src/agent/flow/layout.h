@@ -53,6 +53,11 @@ constexpr bool is_forwarding(FlowState state) {
   return state >= FlowState::Opening && state <= FlowState::Answered;
 }
 
+/// Returns false for the live TCP states that have the transitory timeout.
+constexpr bool has_established_timeout(FlowState state) {
+  return state == FlowState::Established || state == FlowState::HalfClosed;
+}
+
 /// The word that every change of a Flow ends with, by compare-and-swap.
 struct alignas(8) Control {
   /// The monotonic time of the last packet, modulo 2^32. A hold may start in the future.
@@ -203,8 +208,7 @@ struct Timeouts {
     if (protocol != IpProtocol::Tcp) {
       return protocol == IpProtocol::Udp ? udp_ms : icmp_ms;
     }
-    return state == FlowState::Established || state == FlowState::HalfClosed ? tcp_established_ms
-                                                                             : tcp_transitory_ms;
+    return has_established_timeout(state) ? tcp_established_ms : tcp_transitory_ms;
   }
 };
 

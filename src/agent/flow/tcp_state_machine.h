@@ -139,9 +139,8 @@ constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSeg
   const bool is_repeated = digest == connection.syn_digest;
   if (connection.state == FlowState::Closed) {
     constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
-    const bool is_late_duplicate =
-        is_repeated && connection.remote.max_window != 0 &&
-        connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
+    const bool is_late_duplicate = is_repeated && connection.remote.max_window != 0 &&
+                                   connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
     return is_late_duplicate ? TcpVerdict::Forward : TcpVerdict::NewConnection;
   }
   if (connection.state == FlowState::Opening &&

@@ -74,24 +74,24 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
   // Ended TCP flows and the rest are reasons to grow only while the pool has room.
   std::uint32_t port_count = used_count + burst_headroom;
   if (pool.is_under_pressure) {
-    port_count = std::max(census.busy_count + burst_headroom, std::min(port_count, open_port_count));
+    port_count =
+        std::max(census.busy_count + burst_headroom, std::min(port_count, open_port_count));
   } else if (is_active) {
-    port_count = std::max(
-        {port_count,
-         used_count + kMinHeadroom +
-             static_cast<std::uint32_t>(kTrendFactor * trend_events_.get_count()),
-         current_time < resolver_end_time_ ? kResolverPortCount : 0,
-         static_cast<std::uint32_t>(
-             std::min(fragmented_datagrams_.get_count(), kMaxIdentificationCount))});
+    port_count = std::max({port_count,
+                           used_count + kMinHeadroom +
+                               static_cast<std::uint32_t>(kTrendFactor * trend_events_.get_count()),
+                           current_time < resolver_end_time_ ? kResolverPortCount : 0,
+                           static_cast<std::uint32_t>(std::min(fragmented_datagrams_.get_count(),
+                                                               kMaxIdentificationCount))});
   }
   const std::uint32_t floor_count = to_block_count(gateway.min_ports_per_vm, gateway);
   std::uint32_t required_count = std::max(to_block_count(census.busy_count, gateway), floor_count);
   std::uint32_t needed_count = std::max(to_block_count(port_count, gateway), required_count);
   const bool has_shortage = census.pending_count != 0 || current_time < shortage_end_time_;
   if (has_shortage) {
-    required_count = std::max(required_count,
-                              census.open_block_count +
-                                  to_block_count(std::max(census.pending_count, 1U), gateway));
+    required_count =
+        std::max(required_count, census.open_block_count +
+                                     to_block_count(std::max(census.pending_count, 1U), gateway));
     // More connections arrive while the grant is in flight.
     needed_count =
         std::max(needed_count, required_count + 3 * census.pending_count / gateway.block_size);

@@ -80,9 +80,9 @@ void reset_remote_endpoint(TranslatorSink& sink, const flow::Flow& flow) {
 void request_syn_retransmission(TranslatorSink& sink, std::uint64_t port_handle,
                                 const flow::Flow& flow) {
   ErrorBuffer buffer;
-  sink.send_to_vm(
-      port_handle,
-      build_tcp_packet(buffer, make_segment_for_vm(flow, 0, flow.remote_acknowledgment - 1, kTcpAck)));
+  sink.send_to_vm(port_handle,
+                  build_tcp_packet(buffer, make_segment_for_vm(
+                                               flow, 0, flow.remote_acknowledgment - 1, kTcpAck)));
 }
 
 }  // namespace blocknat::nat

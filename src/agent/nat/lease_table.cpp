@@ -1,6 +1,7 @@
 #include "agent/nat/lease_table.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "agent/nat/vm.h"
 
@@ -9,6 +10,13 @@ namespace {
 
 constexpr std::uint16_t kMaxBlockSize = 1024;
 constexpr Duration kUnownedCheckInterval = 250ms;
+
+bool has_valid_slices(const LeaseConfig& config) {
+  return std::has_single_bit(config.port_count) && config.port_count <= kMaxBlockSize &&
+         config.first_port % config.port_count == 0 &&
+         (config.vm_ids.empty() ||
+          (std::has_single_bit(config.vm_ids.size()) && config.vm_ids.size() <= config.port_count));
+}
 
 }  // namespace
 
@@ -72,7 +80,7 @@ void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
   const LeaseConfig& config = lease.config;
   const auto slice = std::ranges::find(config.vm_ids, vm.get_id());
   const bool is_owner = (lease.is_shared() || slice != config.vm_ids.end()) &&
-                        config.gateway_id == vm.get_gateway_id();
+                        config.gateway_id == vm.get_gateway_id() && has_valid_slices(config);
   if (!is_owner || std::ranges::count(lease.owners, &vm, &Lease::Owner::vm) != 0) {
     return;
   }
@@ -128,9 +136,8 @@ bool LeaseTable::release_if_idle(Lease& lease) {
   const LeaseId lease_id = lease.config.id;
   const Ipv4Address address = lease.config.address;
   if (host_.outages.get_listening_time(address) < lease.hold_end_time ||
-      !std::ranges::all_of(lease.owners, [&](const Lease::Owner& owner) {
-        return owner.vm->can_release(lease);
-      })) {
+      !std::ranges::all_of(
+          lease.owners, [&](const Lease::Owner& owner) { return owner.vm->can_release(lease); })) {
     return false;
   }
   for (const Lease::Owner& owner : lease.owners) {

@@ -35,7 +35,8 @@ void write_range(flow::PortRange& entry, const flow::PortRange& value) {
 PortPool::PortPool(const FlowTables& tables) : tables_(tables) {
   const flow::VmState& state = tables.get_state();
   const std::span buckets = tables.get_current_buckets();
-  for (; open_count_ < buckets.size() && open_count_ << state.block_size_log2 < state.tcp_port_count;
+  for (;
+       open_count_ < buckets.size() && open_count_ << state.block_size_log2 < state.tcp_port_count;
        ++open_count_) {
     inherited_leases_[buckets[open_count_].range.lease_id] =
         open_count_ << state.block_size_log2 < state.datagram_port_count;

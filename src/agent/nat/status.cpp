@@ -6,16 +6,18 @@ namespace blocknat::flow {
 
 std::string_view to_string(RefusalReason reason) {
   constexpr std::string_view kNames[] = {
-      "pool_exhausted",        "control_plane_down", "grant_timeout",  "pending_queue_full",
-      "vm_port_limit",         "vm_flow_limit",      "vm_rate_limit",  "flow_table_full",
-      "forbidden_destination", "overloaded",         "block_probation", "agent_down", "vm_suspended", "denied_destination", "controllers_outdated"};
+      "pool_exhausted",        "control_plane_down", "grant_timeout",       "pending_queue_full",
+      "vm_port_limit",         "vm_flow_limit",      "vm_rate_limit",       "flow_table_full",
+      "forbidden_destination", "overloaded",         "block_probation",     "agent_down",
+      "vm_suspended",          "denied_destination", "controllers_outdated"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(RefusalReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }
 
 std::string_view to_string(FlowState state) {
   constexpr std::string_view kNames[] = {"free",        "opening", "syn_received", "established",
-                                         "half_closed", "closing", "closed", "answered", "held", "foreign", "claimed"};
+                                         "half_closed", "closing", "closed",       "answered",
+                                         "held",        "foreign", "claimed"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(FlowState::Claimed) + 1);
   return kNames[static_cast<std::size_t>(state)];
 }
@@ -33,8 +35,8 @@ namespace blocknat::nat {
 
 std::string_view to_string(DropReason reason) {
   constexpr std::string_view kNames[] = {
-      "unknown_vm",        "spoofed_source",   "ttl_expired",        "mtu_exceeded",
-      "no_flow",           "unsolicited",      "held_tuple",         "lease_mismatch",
+      "unknown_vm",        "spoofed_source",   "ttl_expired",         "mtu_exceeded",
+      "no_flow",           "unsolicited",      "held_tuple",          "lease_mismatch",
       "tcp_out_of_window", "invalid_fragment", "incomplete_datagram", "flow_contended"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(DropReason::Count));
   return kNames[static_cast<std::size_t>(reason)];

@@ -12,9 +12,8 @@ constexpr std::uint32_t kMaxGroupCount = 1 << 17;
 constexpr int kMaxAttempts = 8;
 
 std::int32_t to_credit_ms(Duration duration) {
-  return static_cast<std::int32_t>(
-      std::min<std::int64_t>(std::chrono::ceil<std::chrono::milliseconds>(duration).count(),
-                             INT32_MAX / 4));
+  return static_cast<std::int32_t>(std::min<std::int64_t>(
+      std::chrono::ceil<std::chrono::milliseconds>(duration).count(), INT32_MAX / 4));
 }
 
 }  // namespace
@@ -49,8 +48,8 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
     const std::span buckets = tables_.get_buckets(table).subspan(bucket_index);
     if (buckets.size() > 4) {
       __builtin_prefetch(&buckets[4]);
-      visit_used_records(buckets[1],
-                         [&](std::uint32_t index) { __builtin_prefetch(&buckets[1].flows[index]); });
+      visit_used_records(
+          buckets[1], [&](std::uint32_t index) { __builtin_prefetch(&buckets[1].flows[index]); });
     }
     visit_used_records(buckets[0], [&](std::uint32_t index) {
       context.slot = flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index);
@@ -156,8 +155,7 @@ bool Sweep::end_flow(flow::Context& context, flow::Control control, FlowEvent ev
     reset_remote_endpoint(host_.sink, flow);
   }
   state.idle_expired_flows +=
-      needs_resets && event == FlowEvent::IdleTimeout &&
-      (old_state == FlowState::Established || old_state == FlowState::HalfClosed);
+      needs_resets && event == FlowEvent::IdleTimeout && flow::has_established_timeout(old_state);
   return true;
 }
 

@@ -35,7 +35,8 @@ class Sweep {
       : host_(host), tables_(tables), ports_(ports) {}
 
   bool is_running() const { return is_running_; }
-  /// Starts from the beginning, also if a sweep is running. The tables must not change until it ends.
+  /// Starts from the beginning, also if a sweep is running. The tables must not change until it
+  /// ends.
   void start_sweep();
   void cancel_sweep() { is_running_ = false; }
   /// Sweeps up to `bucket_count` buckets. Returns the result if that completes the sweep.

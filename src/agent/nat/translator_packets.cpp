@@ -142,7 +142,8 @@ void translate_fragment(HostServices& host, LeaseTable& leases, const Packet& fr
   Packet packet{.data = datagram.data(),
                 .lease_id = fragment.lease_id,
                 .length = static_cast<std::uint32_t>(datagram.size())};
-  if (ParsedPacket parsed; !datagram.empty() && host.parse_packet(packet, parsed) == ParseStatus::Ok) {
+  if (ParsedPacket parsed;
+      !datagram.empty() && host.parse_packet(packet, parsed) == ParseStatus::Ok) {
     translate_datagram(host, leases, packet, parsed);
   }
   if (packet.should_forward) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/flow/opening.h"
 #include "agent/nat/demand_planner.h"
 #include "agent/nat/sweep.h"
 #include "base/token_bucket.h"
@@ -44,7 +45,9 @@ class Vm final : public flow::FlowListener {
   void request_evaluation();
   /// Does a bounded slice of the work that is due.
   void handle_timeout();
-  MonotonicTime get_next_deadline() const { return std::min(evaluation_deadline_, sweep_deadline_); }
+  MonotonicTime get_next_deadline() const {
+    return std::min(evaluation_deadline_, sweep_deadline_);
+  }
   const VmDemand& get_demand() const { return demand_; }
 
   // Packets (vm_outbound.cpp and vm_inbound.cpp).

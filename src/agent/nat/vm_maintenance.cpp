@@ -256,12 +256,12 @@ void Vm::schedule_work() {
     const Duration shortest_timeout =
         std::min({gateway_.tcp_established_timeout, gateway_.tcp_transitory_timeout,
                   gateway_.udp_timeout, gateway_.icmp_timeout, gateway_.reuse_delay});
-    const Duration interval = std::max(
-        std::clamp<Duration>(shortest_timeout / 30, kMinSweepInterval,
-                             pool_status_.is_under_pressure && ports_.has_closed_range()
-                                 ? kPressureSweepInterval
-                                 : kMaxSweepInterval),
-        kMinSweepIntervalPerBucket * state.tables.bucket_count);
+    const Duration interval =
+        std::max(std::clamp<Duration>(shortest_timeout / 30, kMinSweepInterval,
+                                      pool_status_.is_under_pressure && ports_.has_closed_range()
+                                          ? kPressureSweepInterval
+                                          : kMaxSweepInterval),
+                 kMinSweepIntervalPerBucket * state.tables.bucket_count);
     // The VMs of a host sweep at the same moments, and other hosts at other ones.
     const Duration phase = (current_time.time_since_epoch() + host_.sweep_phase) % interval;
     sweep_deadline_ = std::min(sweep_deadline_, current_time + interval - phase);

@@ -168,7 +168,8 @@ void Vm::translate_outbound_fragment(const Packet& fragment) {
   std::vector<std::uint8_t> datagram = host_.reassemble_datagram(
       host_.outbound_fragments, config_.id.get_value() << 4 | get_state().guest_epoch, fragment);
   Packet packet = make_packet(datagram);
-  if (ParsedPacket parsed; !datagram.empty() && host_.parse_packet(packet, parsed) == ParseStatus::Ok) {
+  if (ParsedPacket parsed;
+      !datagram.empty() && host_.parse_packet(packet, parsed) == ParseStatus::Ok) {
     translate_outbound(packet, parsed, false);
   }
   if (packet.should_forward) {
@@ -201,7 +202,8 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
     packet.should_forward = false;
     LeaseId lease_id = packet.lease_id;
     fragment_packet(packet.get_bytes(), host_.options.tunnel_mtu, [&](auto fragment) {
-      host_.sink.send_to_border(std::exchange(lease_id, LeaseId(identification.lease_id)), fragment);
+      host_.sink.send_to_border(std::exchange(lease_id, LeaseId(identification.lease_id)),
+                                fragment);
     });
   }
 }
