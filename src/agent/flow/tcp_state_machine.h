@@ -104,6 +104,11 @@ constexpr TcpConnection start_connection(const TcpSegment& syn, uint8_t window_s
           .syn_digest = compute_syn_digest(syn.sequence)};
 }
 
+/// Returns true once a SYN-ACK with a window has passed.
+constexpr bool has_heard_peer(const TcpConnection& connection) {
+  return connection.remote.max_window != 0;
+}
+
 constexpr bool acknowledges_syn(const TcpConnection& connection, const TcpSegment& segment) {
   return (segment.flags & kTcpAck) &&
          is_sequence_between(segment.acknowledgment, connection.remote.acknowledgment,
@@ -139,7 +144,7 @@ constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSeg
   const bool is_repeated = digest == connection.syn_digest;
   if (connection.state == FlowState::Closed) {
     constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
-    const bool is_late_duplicate = is_repeated && connection.remote.max_window != 0 &&
+    const bool is_late_duplicate = is_repeated && has_heard_peer(connection) &&
                                    connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
     return is_late_duplicate ? TcpVerdict::Forward : TcpVerdict::NewConnection;
   }

@@ -120,8 +120,10 @@ constexpr void track_datagram(const Key& key, Control& control) {
 /// Returns true if the peer of the ended `context.flow` has sent the inbound packet.
 inline bool is_from_former_peer(const Context& context) {
   const TcpConnection connection = unpack_connection(context.flow);
-  return context.key.protocol != IpProtocol::Tcp || acknowledges_syn(connection, context.segment) ||
-         is_sequence_in_window(connection.remote, connection.vm, context.segment.sequence);
+  return context.key.protocol != IpProtocol::Tcp ||
+         (has_heard_peer(connection)
+              ? is_sequence_in_window(connection.remote, connection.vm, context.segment.sequence)
+              : acknowledges_syn(connection, context.segment));
 }
 
 /// The words of a Flow that packets change.

@@ -107,7 +107,7 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
   const std::uint32_t free_count = open_port_count - std::min(open_port_count, used_count);
   constexpr std::uint32_t kMinEventAllowance = 4;
   event_allowance_ =
-      std::max({kMinEventAllowance, free_count / 4, static_cast<std::uint32_t>(burst_count / 2)});
+      std::max({kMinEventAllowance, free_count / 8, static_cast<std::uint32_t>(burst_count / 2)});
   const std::uint32_t urgent_port_count =
       census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom);
   return {.desired_block_count = desired_block_count_,

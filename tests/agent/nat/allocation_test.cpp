@@ -14,32 +14,18 @@ TEST_F(AllocationTest, UsesEveryLeasedPortOnceForEachDestination) {
     SCOPED_TRACE(block_size);
     gateway.block_size = block_size;
     reset_translator();
-    constexpr std::size_t kPortCount = 10240;
+    constexpr std::size_t kPortCount = 4096;
     grant_blocks(kPortCount / 2 / block_size);
     grant_blocks(kPortCount / 2 / block_size, kSecondAddress);
     deny_grants();
     for (const Endpoint server : {kServer, kOtherServer}) {
+      advance_time(100ms);
       const std::vector<Endpoint> endpoints = open_udp_flows(vm, kPortCount, server);
       EXPECT_EQ(std::set(endpoints.begin(), endpoints.end()).size(), kPortCount);
       EXPECT_TRUE(open_udp_flows(vm, 1, server).empty());
     }
     EXPECT_EQ(get_counters().refusals[RefusalReason::PoolExhausted], 2U);
   }
-}
-
-TEST_F(AllocationTest, CountsMoreTuplesThanAVmHasPorts) {
-  gateway.udp_timeout = 1s;
-  gateway.max_ports_per_vm = 70000;
-  reset_translator();
-  grant_blocks(1000);
-  grant_blocks(1000, kSecondAddress);
-  translator->set_control_plane_reachable(false, current_time);
-  EXPECT_EQ(open_udp_flows(vm, 60000).size(), 60000U);
-  advance_time(2s);
-  EXPECT_EQ(open_udp_flows(vm, 11000).size(), 10000U);
-  EXPECT_EQ(translator->list_destination_usage().at(0).port_count, 70000U);
-  advance_time(62s);
-  EXPECT_TRUE(translator->list_destination_usage().empty());
 }
 
 TEST_F(AllocationTest, ChoosesUniformlyInsideABlock) {
@@ -54,60 +40,89 @@ TEST_F(AllocationTest, ChoosesUniformlyInsideABlock) {
   }
 }
 
-TEST_F(AllocationTest, HeavyVmLeavesFloorsAndAReserveToItsNeighbours) {
-  const VmIndex light_vm = add_vm();
-  const VmIndex idle_vm = add_vm();
-  grant_blocks(100);
-  deny_grants();
-  const std::size_t heavy_count = open_udp_flows(vm, 7000).size();
-  const std::size_t light_count = open_udp_flows(light_vm, 7000).size();
-  EXPECT_GT(heavy_count, 5800U);
-  EXPECT_GT(light_count, 300U);
-  EXPECT_EQ(open_udp_flows(idle_vm, 64).size(), 64U);
+TEST_F(AllocationTest, VmUsesOnlyItsOwnBlocksAndSlices) {
+  const VmIndex neighbor = add_vm();
+  const VmIndex other_neighbor = add_vm();
+  translator->set_control_plane_reachable(false, current_time);
+  const LeaseConfig block = grant_blocks(1);
+  add_lease({.id = LeaseId(1000),
+             .gateway_id = kGatewayId,
+             .address = kPublicAddress,
+             .first_port = 4096,
+             .vm_ids = {vm_ids[neighbor], VmId(), vm_ids[other_neighbor], VmId()}});
+
+  for (const auto& [vm_index, first_port, port_count] :
+       {std::tuple(vm, +block.first_port, 64), {neighbor, 4096, 16}, {other_neighbor, 4128, 16}}) {
+    const std::vector<Endpoint> endpoints = open_udp_flows(vm_index, 100);
+    ASSERT_EQ(endpoints.size(), port_count);
+    EXPECT_EQ(std::ranges::min(endpoints).port, first_port);
+    EXPECT_EQ(std::ranges::max(endpoints).port, first_port + port_count - 1);
+    EXPECT_EQ(send_inbound(make_udp_packet(kServer, endpoints[0]))->port_handle, vm_index);
+  }
 }
 
 TEST_F(AllocationTest, FloorSurvivesARecall) {
-  const VmIndex neighbour = add_vm();
   grant_blocks(10);
-  open_udp_flows(vm, 500);
-  translator->set_pool_status(kGatewayId, {.block_limit = 4}, current_time);
-  EXPECT_TRUE(open_udp_flows(vm, 500).empty());
-  EXPECT_EQ(open_udp_flows(neighbour, 64).size(), 64U);
+  set_pool_status({.block_limit = 0});
+  EXPECT_EQ(open_udp_flows(vm, 100).size(), 64U);
 }
 
-TEST_F(AllocationTest, FloorSurvivesTheReleaseOfSpareBlocks) {
-  const VmIndex neighbour = add_vm();
-  grant_blocks(20);
-  for (std::uint16_t port = 1; port <= 512; ++port) {
-    open_connection({vm, {kVmAddress, port}});
-  }
-  open_udp_flows(vm, 1000, kOtherServer);
+TEST_F(AllocationTest, ProtocolsUseTheSamePorts) {
+  grant_blocks(1);
   deny_grants();
-  advance_time(300s);
-  EXPECT_EQ(translator->list_leases().size(), 10U);
-  for (std::uint16_t port = 1; port <= 64; ++port) {
-    open_connection({neighbour, {kVmAddress, port}});
-  }
+  EXPECT_EQ(open_udp_flows(vm, 65).size(), 64U);
+  open_connection({vm});
+  EXPECT_TRUE(send_outbound(vm, make_echo_packet({kVmAddress, kServer.address})));
 }
 
-TEST_F(AllocationTest, KeepsAVmOnOneAddressWhileThatHasRoom) {
+TEST_F(AllocationTest, SendsFromAdditionalPrefixesUntilTheyAreRemoved) {
   grant_blocks(1);
-  grant_blocks(1, kSecondAddress);
+  constexpr Endpoint kPod{{10, 9, 1, 7}, kClient.port};
+  VmConfig config = make_vm_config(vm);
+  config.additional_prefixes = {{Ipv4Address(10, 9, 0, 0).get_value(), 0xffff0000}};
+  update_vm(config);
+  Connection primary = open_connection({vm});
+  Connection pod = open_connection({vm, kPod});
+  EXPECT_FALSE(send_outbound(vm, make_udp_packet({{10, 8, 1, 7}, 1}, kServer)));
+
+  update_vm(make_vm_config(vm));
+
+  EXPECT_EQ(parse_valid_packet(sink.deliveries.at(0).packet).destination, kPod);
+  EXPECT_FALSE(send_from_server(pod, kTcpAck, 10));
+  EXPECT_TRUE(send_from_server(primary, kTcpAck, 10));
+}
+
+TEST_F(AllocationTest, SuspensionEndsFlowsAndRefusesNewOnes) {
   grant_blocks(1);
-  const std::vector<Endpoint> endpoints = open_udp_flows(vm, 129);
-  for (std::size_t index = 0; index < endpoints.size(); ++index) {
-    EXPECT_EQ(endpoints[index].address, index < 128 ? kPublicAddress : kSecondAddress);
-  }
-  EXPECT_EQ(send_datagram(vm, 1, kOtherServer)->address, kPublicAddress);
-  EXPECT_EQ(open_connection({vm}).public_endpoint.address, kPublicAddress);
-  const auto echo = send_outbound(vm, make_echo_packet({kVmAddress, kServer.address}));
-  EXPECT_EQ(parse_valid_packet(echo.value()).source.address, kPublicAddress);
+  Connection connection = open_connection({vm});
+  VmConfig config = make_vm_config(vm);
+  config.is_suspended = true;
+  update_vm(config);
+  EXPECT_EQ(sink.deliveries.size(), 1U);
+  EXPECT_FALSE(send_from_client(connection, kTcpAck, 10));
+  EXPECT_FALSE(send_datagram(vm, 1));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::VmSuspended], 1U);
+  update_vm(make_vm_config(vm));
+  EXPECT_TRUE(send_datagram(vm, 1));
+}
+
+TEST_F(AllocationTest, RefusesDeniedDestinations) {
+  gateway.denied_destinations = {{{0, 0}, 25, 25, static_cast<std::uint8_t>(IpProtocol::Tcp)},
+                                 {{kOtherServer.address.get_value(), UINT32_MAX}, 0, 65535, 0}};
+  reset_translator();
+  grant_blocks(1);
+  Connection mail{.vm_index = vm, .server = {kServer.address, 25}};
+  EXPECT_FALSE(send_from_client(mail, kTcpSyn));
+  EXPECT_FALSE(send_datagram(vm, 1, kOtherServer));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::DeniedDestination], 2U);
+  EXPECT_TRUE(send_datagram(vm, 1, mail.server));
+  open_connection({vm});
 }
 
 TEST_F(AllocationTest, RefusesEverySynPastThePortLimitAndCountsItForTheVm) {
   gateway.max_ports_per_vm = 70;
   reset_translator();
-  const VmIndex neighbour = add_vm();
+  const VmIndex neighbor = add_neighbor();
   grant_blocks(4);
   for (std::uint16_t port = 1; port <= 100; ++port) {
     Connection connection{vm, {kVmAddress, port}};
@@ -118,7 +133,7 @@ TEST_F(AllocationTest, RefusesEverySynPastThePortLimitAndCountsItForTheVm) {
                                  kTcpRst | kTcpAck}));
     }
   }
-  open_connection({neighbour});
+  open_connection({neighbor});
   const std::vector<VmStatus> statuses = translator->list_vms();
   EXPECT_EQ(statuses[0].refusals[RefusalReason::VmPortLimit], 30U);
   EXPECT_EQ(statuses[1].refusals.get_total(), 0U);
@@ -150,24 +165,26 @@ TEST_F(AllocationTest, LoweringLimitsBreaksNoFlow) {
   EXPECT_EQ(open_udp_flows(vm, 20).size(), 8U);
 }
 
-TEST_F(AllocationTest, FullFlowTableKeepsOldFlowsAndLeavesRoomForNeighbours) {
+TEST_F(AllocationTest, FullFlowTableKeepsOldFlowsAndLeavesRoomForNeighbors) {
   options.max_flows = 90;
   reset_translator();
-  const VmIndex neighbour = add_vm();
+  const VmIndex neighbor = add_neighbor();
   grant_blocks(8);
   const std::vector<Endpoint> endpoints = open_udp_flows(vm, 200);
   EXPECT_EQ(endpoints.size(), 80U);
   EXPECT_EQ(get_counters().refusals[RefusalReason::FlowTableFull], 120U);
   EXPECT_EQ(send_datagram(vm, 1), endpoints[0]);
-  EXPECT_EQ(open_udp_flows(neighbour, 5).size(), 5U);
+  EXPECT_EQ(open_udp_flows(neighbor, 5).size(), 5U);
 }
 
 TEST_F(AllocationTest, ReportsUsageByPortAndDestination) {
   grant_blocks(2);
   open_udp_flows(vm, 70);
   open_udp_flows(vm, 5, kOtherServer);
+  advance_time(kSweepDelay);
   EXPECT_EQ(translator->list_port_usage().at(0).leased_port_count, 128U);
-  EXPECT_EQ(translator->list_port_usage().at(0).used_port_count, 70U);
+  EXPECT_GE(translator->list_port_usage().at(0).used_port_count, 70U);
+  EXPECT_LE(translator->list_port_usage().at(0).used_port_count, 75U);
   const std::vector<DestinationUsage> usages = translator->list_destination_usage();
   ASSERT_EQ(usages.size(), 2U);
   for (const DestinationUsage& usage : usages) {
@@ -176,7 +193,7 @@ TEST_F(AllocationTest, ReportsUsageByPortAndDestination) {
 }
 
 TEST_F(TranslatorTest, OverloadRefusesOnlyNewFlowsAboveTheFloor) {
-  const VmIndex light_vm = add_vm();
+  const VmIndex light_vm = add_neighbor();
   grant_blocks(4);
   ASSERT_EQ(open_udp_flows(vm, gateway.min_ports_per_vm).size(), gateway.min_ports_per_vm);
   const std::array<std::pair<VmIndex, std::uint16_t>, 4> sockets{

@@ -7,15 +7,36 @@ namespace {
 
 using DemandTest = TranslatorTest;
 
-TEST_F(DemandTest, RequestsTheFloorsAheadOfNeedAndThenNeedsNoTimer) {
-  add_vm();
-  add_vm();
+TEST_F(DemandTest, RequestsTheFloorAheadOfNeedAndThenNeedsNoTimer) {
   EXPECT_TRUE(translator->has_control_update());
-  EXPECT_EQ(get_demand().desired_block_count, 3U);
-  grant_blocks(3);
+  EXPECT_EQ(get_demand().desired_block_count, 1U);
+  grant_blocks(1);
   advance_time(10s);
   EXPECT_TRUE(translator->take_released_leases().empty());
   EXPECT_EQ(translator->get_next_deadline(), kNoDeadline);
+}
+
+TEST_F(DemandTest, IdleVmWithoutAFloorReturnsItsLastBlock) {
+  gateway.min_ports_per_vm = 0;
+  reset_translator();
+  EXPECT_EQ(get_demand().desired_block_count, 0U);
+  EXPECT_FALSE(send_datagram(vm, 1));
+  EXPECT_EQ(get_demand().desired_block_count, 1U);
+  grant_blocks(1);
+  advance_time(200s);
+  EXPECT_EQ(translator->take_released_leases().size(), 1U);
+}
+
+TEST_F(DemandTest, ResolverAsksForAThousandPortsAndAClientDoesNot) {
+  grant_blocks(1);
+  for (std::uint8_t server = 1; server <= 8; ++server) {
+    ASSERT_TRUE(send_datagram(vm, server, {{198, 51, 100, server}, 53}));
+    advance_time(kSweepDelay);
+    EXPECT_TRUE(server > 3 || get_demand().desired_block_count == 1);
+  }
+  EXPECT_EQ(get_demand().desired_block_count, 16U);
+  set_pool_status({.is_under_pressure = true});
+  EXPECT_EQ(get_demand().desired_block_count, 1U);
 }
 
 TEST_F(DemandTest, PendingDatagramsOfOneSocketShareOneMapping) {
@@ -36,7 +57,7 @@ TEST_F(DemandTest, RefusesAPendingPacketAfterTheTimeout) {
   EXPECT_FALSE(send_datagram(vm, 1));
   advance_time(499ms);
   EXPECT_TRUE(sink.deliveries.empty());
-  advance_time(1ms);
+  advance_time(21ms);
   EXPECT_EQ(get_transport_header<IcmpHeader>(sink.deliveries.at(0).packet).type,
             IcmpType::DestinationUnreachable);
   EXPECT_EQ(get_counters().refusals[RefusalReason::GrantTimeout], 1U);
@@ -53,22 +74,15 @@ TEST_F(DemandTest, RefusesAtOnceWhenNoGrantCanArrive) {
   EXPECT_EQ(get_counters().refusals[RefusalReason::PoolExhausted], 1U);
 }
 
-TEST_F(DemandTest, LightVmGetsABlockOnAHostThatIsAtItsShare) {
-  const VmIndex light_vm = add_vm();
-  grant_blocks(40);
-  translator->set_pool_status(kGatewayId,
-                              {.block_limit = 40,
-                               .is_grant_denied = true,
-                               .is_under_pressure = true,
-                               .light_vm_ports = 512},
-                              current_time);
-  open_udp_flows(vm, 3000);
-  EXPECT_EQ(get_demand().light_block_count, 0U);
-  const std::size_t immediate_count = open_udp_flows(light_vm, 230).size();
-  EXPECT_EQ(get_demand().light_block_count, 41U);
+TEST_F(DemandTest, LightVmWaitsForABlockAboveTheShareLimit) {
   grant_blocks(1);
-  EXPECT_EQ(immediate_count + sink.border_packets.size(), 230U);
-  EXPECT_TRUE(open_udp_flows(vm, 1).empty());
+  set_pool_status({.block_limit = 1, .is_under_pressure = true, .light_vm_ports = 64});
+  EXPECT_EQ(open_udp_flows(vm, 70).size(), 64U);
+  EXPECT_EQ(get_demand().required_block_count, 2U);
+  grant_blocks(1);
+  EXPECT_EQ(sink.border_packets.size(), 6U);
+  EXPECT_EQ(open_udp_flows(vm, 70).size(), 58U);
+  EXPECT_EQ(get_counters().refusals[RefusalReason::PoolExhausted], 12U);
 }
 
 TEST_F(DemandTest, OneVmCannotFillThePendingQueue) {
@@ -100,13 +114,13 @@ TEST_F(DemandTest, StepFromIdleWaitsForNoGrant) {
   }
   advance_time(200s);
   EXPECT_EQ(translator->list_leases().size(), 1U);
-  EXPECT_EQ(translator->take_released_leases().size(), requested_count - 1);
+  EXPECT_EQ(translator->take_released_leases().size(), requested_count - 1 - grant_times.size());
 }
 
 TEST_F(DemandTest, UnderPressureReleasesWithinHalfASecondOfTheLastHold) {
   grant_blocks(10);
   open_udp_flows(vm, 640);
-  translator->set_pool_status(kGatewayId, {.is_under_pressure = true}, current_time);
+  set_pool_status({.is_under_pressure = true});
   advance_time(179s);
   while (get_counters().held_tuple_count != 0) {
     EXPECT_TRUE(translator->take_released_leases().empty());
@@ -122,31 +136,29 @@ TEST_F(DemandTest, KeepsSpareBlocksWhileTheControlPlaneIsDown) {
   advance_time(600s);
   EXPECT_EQ(translator->list_leases().size(), 5U);
   translator->set_control_plane_reachable(true, current_time);
-  advance_time(2s);
+  advance_time(kSweepDelay);
   EXPECT_EQ(translator->list_leases().size(), 1U);
 }
 
 TEST_F(DemandTest, DrainingBlockKeepsItsFlowsAndGetsNoNewOnes) {
   LeaseConfig lease = grant_blocks(1);
   const Endpoint endpoint = *send_datagram(vm, 1);
-  lease.is_draining = true;
-  translator->add_lease(lease, current_time);
+  lease.state = LeaseState::Draining;
+  add_lease(lease);
   EXPECT_GT(get_demand().desired_block_count, get_demand().leased_block_count);
   grant_blocks(1);
   EXPECT_NE(find_lease(*send_datagram(vm, 2)), lease.id);
   EXPECT_TRUE(send_inbound(make_udp_packet(kServer, endpoint)));
-  advance_time(181s);
+  advance_time(180s + kSweepDelay);
   EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
 }
 
 TEST_F(DemandTest, RecalledBlocksDrainUnderContinuousLoad) {
   grant_blocks(20);
-  add_vm();
   deny_grants();
   for (int second = 0; second < 600; ++second) {
     if (second == 200) {
-      translator->set_pool_status(kGatewayId, {.block_limit = 8, .is_under_pressure = true},
-                                  current_time);
+      set_pool_status({.block_limit = 8, .is_under_pressure = true});
     }
     open_udp_flows(vm, second == 0 ? 1100 : 20);
     advance_time(1s);
@@ -161,7 +173,7 @@ TEST_F(DemandTest, RemovedGatewayReleasesItsLeasesAfterTheHolds) {
   translator->remove_gateway(kGatewayId, current_time);
   advance_time(180s);
   EXPECT_EQ(translator->list_leases().size(), 1U);
-  advance_time(2s);
+  advance_time(kSweepDelay);
   EXPECT_EQ(translator->take_released_leases().size(), 1U);
   EXPECT_TRUE(translator->take_demands().empty());
 }

@@ -5,7 +5,7 @@ namespace {
 
 class ExpiryTest : public TranslatorTest {
  protected:
-  static constexpr std::size_t kFlowCount = 20000;
+  static constexpr std::size_t kFlowCount = 50000;
 
   ExpiryTest() {
     gateway.min_ports_per_vm = 64000;
@@ -31,24 +31,25 @@ class ExpiryTest : public TranslatorTest {
 };
 
 TEST_F(ExpiryTest, SimultaneousExpiryRunsInSlicesAndFinishesOnTime) {
-  EXPECT_LE(
-      measure_largest_decrease(&TranslatorCounters::live_flow_count, gateway.udp_timeout + 300ms),
-      512);
+  EXPECT_LE(measure_largest_decrease(&TranslatorCounters::live_flow_count,
+                                     gateway.udp_timeout + kSweepDelay),
+            256 * flow::kFlowsPerBucket);
   EXPECT_EQ(get_counters().held_tuple_count, kFlowCount);
-  EXPECT_LE(
-      measure_largest_decrease(&TranslatorCounters::held_tuple_count, gateway.reuse_delay + 300ms),
-      512);
+  EXPECT_LE(measure_largest_decrease(&TranslatorCounters::held_tuple_count,
+                                     gateway.reuse_delay + kSweepDelay),
+            256 * flow::kFlowsPerBucket);
   EXPECT_EQ(get_counters().held_tuple_count, 0U);
 }
 
-TEST_F(ExpiryTest, BacklogShrinksHoweverManyFlowsOpenBetweenSlices) {
-  current_time += gateway.udp_timeout + 1s;
-  std::size_t new_flow_count = 0;
-  for (int slice = 0; slice < 6; ++slice) {
-    new_flow_count += open_udp_flows(vm, 3000, kOtherServer).size();
-    translator->handle_timeout(current_time += 1ms);
-  }
-  EXPECT_EQ(get_counters().live_flow_count, new_flow_count);
+TEST_F(ExpiryTest, MemoryIsReturnedAfterABurstAndLongFlowsSurvive) {
+  Connection connection = open_connection({vm});
+  const std::size_t peak_usage = translator->get_memory_usage();
+  advance_time(gateway.udp_timeout + gateway.reuse_delay + 2 * kSweepDelay);
+  // The table also lists the VM's 1,000 blocks.
+  EXPECT_LE(translator->get_memory_usage(), 2000 * sizeof(flow::Bucket));
+  EXPECT_LT(translator->get_memory_usage(), peak_usage);
+  EXPECT_TRUE(send_from_server(connection, kTcpAck, 100));
+  EXPECT_TRUE(send_from_client(connection, kTcpAck, 100));
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ Bytes set_ttl(const Bytes& packet, std::uint8_t ttl) {
 
 class ForwardingTest : public TranslatorTest {
  protected:
-  const VmIndex neighbour = add_vm();
+  const VmIndex neighbour = add_neighbor();
   const LeaseConfig lease = grant_blocks(1);
 };
 
@@ -116,7 +116,7 @@ TEST_F(ForwardingTest, InboundErrorReachesTheSenderWithItsHeadersRestored) {
                                    kIcmpFragmentationNeeded, 1280};
       const auto delivery = send_inbound(
           make_icmp_error(fields, {translated.begin(), translated.begin() + quote_length}),
-          lease.id);
+          find_lease(parse_valid_packet(translated).source));
       ASSERT_TRUE(delivery);
       Bytes expected_quote = set_ttl(original, kDefaultTtl - 1);
       expected_quote.resize(quote_length);
@@ -209,10 +209,13 @@ TEST_F(ForwardingTest, CountsAnIncompleteDatagram) {
 }
 
 TEST_F(ForwardingTest, BatchMixesHostsAndRepeatsNewFlows) {
-  Translator other_host({.seed = 2}, sink, current_time);
+  HeapTableStore other_store;
+  Translator other_host({.seed = 2}, other_store, sink, current_time);
   other_host.set_gateway(gateway, current_time);
   ASSERT_EQ(other_host.add_vm({VmId(50), kGatewayId, kVmAddress}, current_time).value(), vm);
-  other_host.add_lease({LeaseId(51), kGatewayId, kPublicAddress, 8192}, current_time);
+  other_host.add_lease({LeaseId(51), kGatewayId, kPublicAddress, 8192, 64, {VmId(50)}},
+                       current_time);
+  other_host.handle_timeout(current_time);
   constexpr std::size_t kFlowCount = 20;
   std::vector<Bytes> buffers(10 * kFlowCount);
   std::vector<Packet> packets;

@@ -8,11 +8,11 @@ class HoldTest : public TranslatorTest {
  protected:
   HoldTest() { deny_grants(); }
 
-  /// Expects that the last hold ends between `duration` and one second more from now.
+  /// Expects that the last hold ends between `duration` and kSweepDelay more from now.
   void expect_holds_end_after(Duration duration) {
     advance_time(duration);
     EXPECT_GT(get_counters().held_tuple_count, 0U);
-    advance_time(1s);
+    advance_time(kSweepDelay);
     EXPECT_EQ(get_counters().held_tuple_count, 0U);
   }
 
@@ -20,15 +20,50 @@ class HoldTest : public TranslatorTest {
 };
 
 TEST_F(HoldTest, NoOtherVmGetsATupleBeforeTheReuseDelay) {
-  for (std::uint16_t port = 1; port <= 64; ++port) {
-    Connection connection = open_connection({vm, {kVmAddress, port}});
-    close_connection(connection);
-  }
-  Connection connection{add_vm()};
+  Connection connection = open_connection({vm});
+  close_connection(connection);
+  remove_vm(vm);
   advance_time(60s);
-  EXPECT_FALSE(send_from_client(connection, kTcpSyn));
-  advance_time(300ms);
-  EXPECT_TRUE(send_from_client(connection, kTcpSyn));
+  EXPECT_TRUE(translator->take_released_leases().empty());
+  advance_time(kSweepDelay);
+  EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
+  EXPECT_EQ(translator->get_memory_usage(), 0U);
+}
+
+TEST_F(HoldTest, BlockStaysWhileThePeerOfAnEndedFlowSendsButNotForAScan) {
+  const Endpoint endpoint = *send_datagram(vm, 1);
+  remove_vm(vm);
+  for (const Endpoint sender : {kServer, kOtherServer}) {
+    EXPECT_TRUE(translator->take_released_leases().empty());
+    for (int repetition = 0; repetition < 10; ++repetition) {
+      EXPECT_FALSE(send_inbound(make_udp_packet(sender, endpoint)));
+      advance_time(50s);
+    }
+  }
+  EXPECT_EQ(translator->take_released_leases().size(), 1U);
+}
+
+TEST_F(HoldTest, TimeInWhichTheAddressIsUnreachableDoesNotCount) {
+  ASSERT_TRUE(send_datagram(vm, 1));
+  advance_time(170s);
+  translator->set_address_reachable(kPublicAddress, true, current_time);
+  // The outage starts at once, and is noticed only after the hold would have ended.
+  advance_time(20s);
+  translator->set_address_reachable(kPublicAddress, false, current_time);
+  advance_time(195s);
+  for (int second = 0; second < 15; ++second) {
+    EXPECT_TRUE(second >= 10 || get_counters().held_tuple_count == 1);
+    translator->set_address_reachable(kPublicAddress, true, current_time);
+    advance_time(1s);
+  }
+  EXPECT_EQ(get_counters().held_tuple_count, 0U);
+}
+
+TEST_F(HoldTest, LossAtAnotherAddressExtendsNoHold) {
+  ASSERT_TRUE(send_datagram(vm, 1));
+  advance_time(150s);
+  translator->record_inbound_loss(100s, current_time, Ipv4Address(203, 0, 113, 2));
+  expect_holds_end_after(30s);
 }
 
 TEST_F(HoldTest, UdpFlowEndsAfterItsTimeoutAndIsThenHeld) {
@@ -56,20 +91,20 @@ TEST_F(HoldTest, EchoFlowEndsAfterItsTimeoutAndIsThenHeld) {
 
 TEST_F(HoldTest, InboundDatagramsRestartTheHoldAndAreAnswered) {
   const Endpoint endpoint = *send_datagram(vm, 1);
-  advance_time(121s);
+  advance_time(120s + kSweepDelay);
   for (int repetition = 0; repetition < 3; ++repetition) {
     advance_time(50s);
     EXPECT_FALSE(send_inbound(make_udp_packet(kServer, endpoint)));
   }
   EXPECT_EQ(get_counters().drops[DropReason::HeldTuple], 3U);
-  ASSERT_EQ(sink.border_packets.size(), 2U);
+  ASSERT_EQ(sink.border_packets.size(), 3U);
   EXPECT_EQ(get_transport_header<IcmpHeader>(sink.border_packets[0]).code, kIcmpPortUnreachable);
   expect_holds_end_after(60s);
 }
 
 TEST_F(HoldTest, AnswersToStrayPacketsAreRateLimited) {
   const Endpoint endpoint = *send_datagram(vm, 1);
-  advance_time(121s);
+  advance_time(120s + kSweepDelay);
   for (int repetition = 0; repetition < 5000; ++repetition) {
     send_inbound(make_udp_packet(kServer, endpoint));
   }
@@ -85,9 +120,9 @@ TEST_F(HoldTest, OnlyASegmentInTheWindowRestartsATcpHold) {
   advance_time(30s);
   EXPECT_FALSE(send_from_server(in_window, kTcpAck, 100));
   EXPECT_FALSE(send_from_server(out_of_window, kTcpAck, 100));
-  advance_time(31s);
+  advance_time(33s);
   EXPECT_EQ(get_counters().held_tuple_count, 1U);
-  expect_holds_end_after(29s);
+  expect_holds_end_after(27s);
 }
 
 TEST_F(HoldTest, UnsolicitedSynIsNeverAnswered) {
@@ -100,25 +135,15 @@ TEST_F(HoldTest, UnsolicitedSynIsNeverAnswered) {
   EXPECT_TRUE(sink.border_packets.empty());
 }
 
-TEST_F(HoldTest, TupleWithRecentStrayPacketsIsNotAllocated) {
-  for (std::uint16_t offset = 1; offset < 64; ++offset) {
-    EXPECT_FALSE(send_inbound(make_udp_packet(
-        kServer, {kPublicAddress, static_cast<std::uint16_t>(lease.first_port + offset)})));
-  }
-  EXPECT_EQ(open_udp_flows(vm, 64), (std::vector<Endpoint>{{kPublicAddress, lease.first_port}}));
-  advance_time(61s);
-  EXPECT_EQ(open_udp_flows(vm, 64).size(), 63U);
-}
-
-TEST_F(HoldTest, ReplacementVmGetsNoReplyOfTheRemovedVm) {
+TEST_F(HoldTest, ReplacementGuestGetsNoReplyOfTheRemovedOne) {
   const std::vector<Endpoint> endpoints = open_udp_flows(vm, 64);
   open_connection({vm});
   advance_time(20s);
   remove_vm(vm);
   EXPECT_EQ(sink.deliveries.size(), 1U);
   EXPECT_EQ(sink.border_packets.size(), 1U);
-  const VmIndex replacement = add_vm();
-  EXPECT_FALSE(send_datagram(replacement, 1));
+  update_vm(make_vm_config(vm));
+  EXPECT_FALSE(send_datagram(vm, 1));
   EXPECT_FALSE(send_inbound(make_udp_packet(kServer, endpoints[0])));
   expect_holds_end_after(100s + 60s);
 }
@@ -168,13 +193,13 @@ TEST_F(HoldTest, StallDoesNotCount) {
 TEST_F(HoldTest, WithdrawnLeaseEndsItsFlowsAndIsReleasedAfterTheHolds) {
   Connection connection = open_connection({vm});
   translator->withdraw_lease(lease.id, current_time);
-  translator->add_lease(lease, current_time);
+  add_lease(lease);
   EXPECT_FALSE(send_from_server(connection, kTcpAck, 100));
   EXPECT_EQ(get_transport_header<TcpHeader>(sink.deliveries.at(0).packet).flags, kTcpRst | kTcpAck);
   EXPECT_FALSE(send_datagram(vm, 1));
   advance_time(60s);
   EXPECT_TRUE(translator->take_released_leases().empty());
-  advance_time(500ms);
+  advance_time(kSweepDelay);
   EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
 }
 

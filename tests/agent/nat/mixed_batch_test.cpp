@@ -6,12 +6,16 @@ namespace blocknat::nat {
 namespace {
 
 TEST_F(TranslatorTest, BatchOfTwoHostsKeepsTheirFlowsApart) {
-  constexpr std::size_t kPacketCount = 12000;
+  constexpr std::size_t kPacketCount = 4000;
   constexpr std::array<Ipv4Address, 2> kHostAddresses{kPublicAddress, {203, 0, 113, 2}};
+  gateway.min_ports_per_vm = 6400;
+  options.min_bucket_count = 2000;
+  std::array<std::shared_ptr<TableStore>, 2> stores;
   std::array<std::unique_ptr<Translator>, 2> hosts;
   for (std::size_t host = 0; host < hosts.size(); ++host) {
     reset_translator();
     grant_blocks(100, kHostAddresses[host]);
+    stores[host] = store;
     hosts[host] = std::move(translator);
   }
   // Both hosts have the same sockets.

@@ -11,11 +11,6 @@ class ProbationTest : public TranslatorTest {
  protected:
   ProbationTest() { add_lease(lease); }
 
-  void add_lease(const LeaseConfig& config) {
-    leases_by_first_endpoint[{config.address, config.first_port}] = config.id;
-    translator->add_lease(config, current_time);
-  }
-
   /// Sends one packet every 10 s from a peer of the block's previous holder.
   void run_stream(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += 10s) {
@@ -38,25 +33,26 @@ class ProbationTest : public TranslatorTest {
     run_stream(10s);
   }
 
-  const LeaseConfig lease{.id = LeaseId(1000),
-                          .gateway_id = kGatewayId,
-                          .address = kPublicAddress,
-                          .first_port = 2048,
-                          .needs_probation = true};
+  LeaseConfig lease{.id = LeaseId(1000),
+                    .gateway_id = kGatewayId,
+                    .address = kPublicAddress,
+                    .first_port = 2048,
+                    .vm_ids = {vm_ids.at(vm)},
+                    .needs_probation = true};
 };
 
 TEST_F(ProbationTest, OnlyTcpUsesTheBlockBeforeReuseDelay) {
-  translator->set_pool_status(kGatewayId, {.lacks_ready_blocks = true}, current_time);
+  set_pool_status({.lacks_ready_blocks = true});
   EXPECT_EQ(open_connection({vm}).public_endpoint.port / 64, lease.first_port / 64);
   advance_time(59'900ms);
   EXPECT_FALSE(send_datagram(vm, 1));
   EXPECT_EQ(get_counters().refusals[RefusalReason::BlockProbation], 1U);
-  advance_time(600ms);
+  advance_time(kSweepDelay);
   EXPECT_EQ(open_udp_flows(vm, 64).size(), 64U);
 }
 
 TEST_F(ProbationTest, RefusedUdpRequestsABoundedNumberOfBlocks) {
-  translator->set_pool_status(kGatewayId, {.lacks_ready_blocks = true}, current_time);
+  set_pool_status({.lacks_ready_blocks = true});
   LeaseConfig next_lease = lease;
   for (int attempt = 0; attempt < 20; ++attempt) {
     EXPECT_FALSE(send_datagram(vm, 1));
@@ -83,13 +79,6 @@ TEST_F(ProbationTest, UdpWaitsForAReadyBlock) {
   }
 }
 
-TEST_F(ProbationTest, NeighbourCannotTakeTheReadyPortsOfAFloor) {
-  const VmIndex neighbour = add_vm();
-  grant_blocks(2);
-  EXPECT_EQ(open_udp_flows(neighbour, 128).size(), 64U);
-  EXPECT_EQ(open_udp_flows(vm, 64).size(), 64U);
-}
-
 TEST_F(ProbationTest, TupleOfAContinuingStreamIsNeverAllocated) {
   run_stream(300s);
   expect_only_stream_tuple_is_held();
@@ -109,7 +98,7 @@ TEST_F(ProbationTest, UnrecordedStrayPacketRestartsTheProbation) {
   fill_stray_table();
   advance_time(59s);
   EXPECT_FALSE(send_datagram(vm, 1));
-  advance_time(2s);
+  advance_time(1s + kSweepDelay);
   EXPECT_TRUE(send_datagram(vm, 2));
 }
 
@@ -125,7 +114,8 @@ TEST_F(ProbationTest, SpareBlockIsReleasedOnlyAfterItsProbation) {
   grant_blocks(1);
   advance_time(59s);
   EXPECT_TRUE(translator->take_released_leases().empty());
-  advance_time(2s);
+  advance_time(1s + kSweepDelay);
+  advance_time(kSweepDelay);
   EXPECT_EQ(translator->list_leases().size(), 1U);
   remove_vm(vm);
   EXPECT_EQ(std::ranges::count(translator->take_released_leases(), ReleasedLease{lease.id}), 1);
@@ -137,8 +127,20 @@ TEST_F(ProbationTest, EarlyReleasePassesTheProbationOn) {
   EXPECT_EQ(translator->take_released_leases(), (std::vector{ReleasedLease{lease.id, true}}));
 }
 
-TEST_F(ProbationTest, ReleaseDuringAStreamPassesTheProbationOn) {
+TEST_F(ProbationTest, BlockIsNotReleasedDuringAStream) {
+  run_stream(100s);
+  remove_vm(vm);
   run_stream(300s);
+  EXPECT_TRUE(translator->take_released_leases().empty());
+  advance_time(50s + kSweepDelay);
+  EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
+}
+
+TEST_F(ProbationTest, StreamToAnUnownedSlicePassesTheProbationOn) {
+  reset_translator();
+  lease.vm_ids = {VmId(), vm_ids.at(vm)};
+  add_lease(lease);
+  run_stream(100s);
   remove_vm(vm);
   EXPECT_EQ(translator->take_released_leases(), (std::vector{ReleasedLease{lease.id, true}}));
 }
@@ -147,6 +149,7 @@ TEST_F(ProbationTest, ShorterReuseDelayOfTheNextGatewayDoesNotApply) {
   gateway.reuse_delay = 1s;
   reset_translator();
   LeaseConfig moved_lease = lease;
+  moved_lease.vm_ids = {vm_ids.at(vm)};
   moved_lease.min_probation = 60s;
   add_lease(moved_lease);
   advance_time(50s);
@@ -155,14 +158,13 @@ TEST_F(ProbationTest, ShorterReuseDelayOfTheNextGatewayDoesNotApply) {
   expect_only_stream_tuple_is_held();
 }
 
-TEST_F(ProbationTest, HandoverKeepsTheProbation) {
+TEST_F(ProbationTest, RestartRepeatsOnlyAnUnfinishedProbation) {
   run_stream(30s);
-  const std::string snapshot = translator->export_state(current_time);
-  translator = std::make_unique<Translator>(options, sink, current_time);
-  ASSERT_TRUE(translator->import_state(snapshot, current_time).has_value());
-  advance_time(29s);
+  restart_translator();
+  run_stream(50s);
   EXPECT_FALSE(send_datagram(vm, 1));
-  advance_time(2s);
+  run_stream(20s);
+  restart_translator();
   expect_only_stream_tuple_is_held();
 }
 

@@ -78,12 +78,12 @@ TEST_F(TcpTest, InexactResetsAndFilteredSegmentsDoNotRefreshTheFlow) {
   EXPECT_FALSE(send_server_segment_at(connection, 1'000'000, kTcpAck, 100));
   connection.client_sequence += 1000;
   EXPECT_TRUE(send_from_client(connection, kTcpRst));
-  advance_time(441s);
+  advance_time(440s + kSweepDelay);
   EXPECT_EQ(get_counters().idle_expired_flows, 1U);
 }
 
 TEST_F(TcpTest, ResetFlowKeepsItsStateForTheReuseDelay) {
-  for (const Duration delay : {59s, 62s}) {
+  for (const Duration delay : {59s, 63s}) {
     Connection connection = open_connection({vm, {kVmAddress, ++last_client_port}});
     ASSERT_TRUE(send_server_segment_at(connection, 0, kTcpRst));
     advance_time(delay);
@@ -97,7 +97,7 @@ TEST_F(TcpTest, UnacknowledgedCloseEndsAfterTheTransitoryTimeout) {
   ASSERT_TRUE(send_from_server(connection, kTcpFin | kTcpAck));
   advance_time(60s);
   EXPECT_EQ(get_counters().live_flow_count, 1U);
-  advance_time(1s);
+  advance_time(kSweepDelay);
   EXPECT_EQ(get_counters().live_flow_count, 0U);
 }
 
@@ -160,7 +160,7 @@ TEST_F(TcpTest, IdleExpirySendsAValidResetToBothEndpoints) {
   const Connection connection = open_connection({vm});
   advance_time(7440s);
   EXPECT_TRUE(sink.deliveries.empty());
-  advance_time(1s);
+  advance_time(kSweepDelay);
   ASSERT_EQ(sink.deliveries.size(), 1U);
   EXPECT_EQ(sink.deliveries[0].packet,
             make_tcp_packet({kServer, kClient, connection.server_sequence,
@@ -177,7 +177,7 @@ TEST_F(TcpTest, UnansweredSynEndsAfterTheTransitoryTimeout) {
   ASSERT_TRUE(send_from_client(connection, kTcpSyn));
   advance_time(60s);
   EXPECT_EQ(get_counters().live_flow_count, 1U);
-  advance_time(1s);
+  advance_time(kSweepDelay);
   EXPECT_EQ(get_counters().live_flow_count, 0U);
 }
 
@@ -199,30 +199,46 @@ TEST_F(TcpTest, SilenceAfterBothFinsResetsAtTheTransitoryTimeout) {
   ASSERT_TRUE(send_from_server(connection, kTcpFin | kTcpAck));
   advance_time(60s);
   EXPECT_TRUE(sink.deliveries.empty());
-  advance_time(1s);
+  advance_time(kSweepDelay);
   ASSERT_FALSE(sink.deliveries.empty());
   EXPECT_TRUE(get_transport_header<TcpHeader>(sink.deliveries[0].packet).flags & kTcpRst);
 }
 
-TEST_F(TcpTest, ForwardsARetransmittedFinButNoLateDataAfterTheClose) {
+TEST_F(TcpTest, ForwardsRetransmissionsAfterTheClose) {
   Connection connection = open_connection({vm});
-  ASSERT_TRUE(send_from_server(connection, kTcpAck, 100));
   close_connection(connection);
-  advance_time(1s);
-  EXPECT_FALSE(send_server_segment_at(connection, -101, kTcpAck, 100));
+  advance_time(50s);
+  EXPECT_FALSE(send_server_segment_at(connection, 1'000'000, kTcpAck, 100));
   EXPECT_TRUE(send_server_segment_at(connection, -1, kTcpFin | kTcpAck));
   EXPECT_TRUE(send_from_client(connection, kTcpAck));
 }
 
-TEST_F(TcpTest, ReconnectsFromOneSocketReuseOneTuple) {
+TEST_F(TcpTest, FastOpenSurvivesALostSynAck) {
+  Connection connection{vm};
+  Connection retransmission = connection;
+  ASSERT_TRUE(send_from_client(connection, kTcpSyn, 100));
+  EXPECT_TRUE(send_server_segment_at(connection, 1, kTcpAck, 500));
+  ASSERT_TRUE(send_from_client(retransmission, kTcpSyn));
+  EXPECT_TRUE(send_from_server(connection, kTcpSyn | kTcpAck));
+  EXPECT_TRUE(sink.border_packets.empty());
+}
+
+TEST_F(TcpTest, LateSynOfAnEarlierConnectionEndsNothing) {
+  Connection connection = open_connection({vm});
+  Connection earlier{.vm_index = vm, .client_sequence = 0x12345678};
+  EXPECT_TRUE(send_from_client(earlier, kTcpSyn));
+  EXPECT_TRUE(send_from_server(connection, kTcpAck, 100));
+  EXPECT_TRUE(send_from_client(connection, kTcpAck, 100));
+}
+
+TEST_F(TcpTest, ReconnectsFromOneSocketNeverRunOutOfPorts) {
   deny_grants();
   Connection connection{vm};
   for (int attempt = 0; attempt < 100; ++attempt) {
     connection = open_connection(connection);
     close_connection(connection);
-    advance_time(attempt % 10 == 0 ? 30s : 0s);
   }
-  EXPECT_EQ(get_counters().held_tuple_count, 1U);
+  EXPECT_EQ(get_counters().created_flows, 100U);
 }
 
 TEST_F(TcpTest, RebootedVmReplacesItsEstablishedFlow) {

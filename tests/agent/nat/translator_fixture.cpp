@@ -12,32 +12,81 @@ std::uint32_t get_sequence_length(std::uint8_t flags, std::size_t payload_length
 }  // namespace
 
 void TranslatorTest::reset_translator() {
-  translator = std::make_unique<Translator>(options, sink, current_time);
+  translator.reset();
+  store = std::make_shared<HeapTableStore>();
+  translator = std::make_unique<Translator>(options, *store, sink, current_time);
   translator->set_gateway(gateway, current_time);
   leases_by_first_endpoint.clear();
+  vm_ids.clear();
   vm = add_vm();
 }
 
+void TranslatorTest::restart_translator() {
+  const std::vector<VmStatus> vms = translator->list_vms();
+  const std::vector<LeaseConfig> leases = translator->list_leases();
+  ++options.seed;
+  translator = std::make_unique<Translator>(options, *store, sink, current_time);
+  translator->set_gateway(gateway, current_time);
+  for (const VmStatus& status : vms) {
+    EXPECT_EQ(translator->add_vm(status.config, current_time), status.index);
+  }
+  for (const LeaseConfig& lease : leases) {
+    translator->add_lease(lease, current_time);
+  }
+  translator->finish_recovery(current_time);
+  advance_time(0s);
+}
+
 VmIndex TranslatorTest::add_vm() {
-  VmConfig config{VmId(++last_id), kGatewayId, kVmAddress};
-  const VmIndex index = translator->add_vm(config, current_time).value();
-  config.port_handle = index;
-  EXPECT_EQ(translator->add_vm(config, current_time).value(), index);
-  vm_ids[index] = config.id;
+  const VmId vm_id(++last_id);
+  const VmIndex index = translator->add_vm({vm_id, kGatewayId, kVmAddress}, current_time).value();
+  vm_ids[index] = vm_id;
+  update_vm(make_vm_config(index));
   return index;
 }
 
-LeaseConfig TranslatorTest::grant_blocks(std::uint32_t block_count, Ipv4Address address) {
-  LeaseConfig lease{.gateway_id = kGatewayId, .address = address, .first_port = 1024};
+void TranslatorTest::update_vm(const VmConfig& config) {
+  EXPECT_EQ(translator->add_vm(config, current_time), config.port_handle);
+  advance_time(0s);
+}
+
+void TranslatorTest::remove_vm(VmIndex vm_index) {
+  translator->remove_vm(vm_ids.at(vm_index), current_time);
+  advance_time(0s);
+}
+
+void TranslatorTest::add_lease(const LeaseConfig& lease) {
+  leases_by_first_endpoint[{lease.address, lease.first_port}] = lease.id;
+  translator->add_lease(lease, current_time);
+  advance_time(0s);
+}
+
+LeaseConfig TranslatorTest::grant_blocks(std::uint32_t block_count, Ipv4Address address,
+                                         VmIndex owner) {
+  LeaseConfig lease{.gateway_id = kGatewayId,
+                    .address = address,
+                    .first_port = 1024,
+                    .port_count = static_cast<std::uint16_t>(gateway.block_size),
+                    .vm_ids = {vm_ids.at(owner != 0 ? owner : vm)}};
   for (std::uint32_t index = 0; index < block_count; ++index) {
     while (leases_by_first_endpoint.contains({address, lease.first_port})) {
       lease.first_port += gateway.block_size;
     }
     lease.id = LeaseId(++last_id);
-    leases_by_first_endpoint[{address, lease.first_port}] = lease.id;
-    translator->add_lease(lease, current_time);
+    add_lease(lease);
   }
   return lease;
+}
+
+VmIndex TranslatorTest::add_neighbor() {
+  const VmIndex index = add_vm();
+  grant_blocks(1, kPublicAddress, index);
+  return index;
+}
+
+void TranslatorTest::set_pool_status(const PoolStatus& status) {
+  translator->set_pool_status(vm_ids.at(vm), status, current_time);
+  advance_time(0s);
 }
 
 void TranslatorTest::advance_time(Duration duration) {
@@ -61,7 +110,16 @@ std::optional<Bytes> TranslatorTest::send_outbound(VmIndex vm_index, Bytes bytes
                 .data = bytes.data(),
                 .length = static_cast<std::uint32_t>(bytes.size()),
                 .vm_index = vm_index};
+  const std::uint64_t queued_count = get_counters().queued_packets;
   translate_outbound({&packet, 1}, current_time);
+  const bool is_queued = get_counters().queued_packets != queued_count;
+  const std::size_t sent_count = sink.border_packets.size();
+  advance_time(0s);
+  if (is_queued && sink.border_packets.size() > sent_count) {
+    bytes = std::move(sink.border_packets.back());
+    sink.border_packets.pop_back();
+    return bytes;
+  }
   if (!packet.should_forward) {
     return std::nullopt;
   }
@@ -78,6 +136,7 @@ std::optional<Delivery> TranslatorTest::send_inbound(Bytes bytes, LeaseId lease_
                 .lease_id = lease_id,
                 .length = static_cast<std::uint32_t>(bytes.size())};
   translate_inbound({&packet, 1}, current_time);
+  advance_time(0s);
   if (!packet.should_forward) {
     return std::nullopt;
   }
@@ -102,12 +161,16 @@ std::vector<Endpoint> TranslatorTest::open_udp_flows(VmIndex vm_index, std::size
     if (const auto endpoint = send_datagram(vm_index, ++last_client_port, server)) {
       endpoints.push_back(*endpoint);
     }
+    while (store->find_state(vm_index)->tables.previous_bucket_count != 0) {
+      advance_time(kSliceInterval);
+    }
   }
   return endpoints;
 }
 
 bool TranslatorTest::send_from_client(Connection& connection, std::uint8_t flags,
                                       std::size_t payload_length) {
+  const std::uint32_t sequence = connection.client_sequence;
   const auto packet = send_outbound(
       connection.vm_index,
       make_tcp_packet({connection.client, connection.server, connection.client_sequence,
@@ -119,6 +182,7 @@ bool TranslatorTest::send_from_client(Connection& connection, std::uint8_t flags
     const Endpoint source = parse_valid_packet(*packet).source;
     EXPECT_TRUE(flags == kTcpSyn || source == connection.public_endpoint);
     connection.public_endpoint = source;
+    connection.sequence_shift = get_transport_header<TcpHeader>(*packet).sequence.get() - sequence;
   }
   return packet.has_value();
 }
@@ -127,12 +191,15 @@ bool TranslatorTest::send_from_server(Connection& connection, std::uint8_t flags
                                       std::size_t payload_length) {
   const auto delivery = send_inbound(make_tcp_packet(
       {connection.server, connection.public_endpoint, connection.server_sequence,
-       connection.client_sequence, flags, connection.window,
+       connection.client_sequence + connection.sequence_shift, flags, connection.window,
        flags & kTcpSyn ? connection.server_syn_options : Bytes(), make_payload(payload_length)}));
   connection.server_sequence += get_sequence_length(flags, payload_length);
   if (delivery) {
     EXPECT_EQ(delivery->port_handle, connection.vm_index);
     EXPECT_EQ(parse_valid_packet(delivery->packet).destination, connection.client);
+    EXPECT_TRUE(!(flags & kTcpAck) ||
+                get_transport_header<TcpHeader>(delivery->packet).acknowledgment.get() ==
+                    connection.client_sequence);
   }
   return delivery.has_value();
 }

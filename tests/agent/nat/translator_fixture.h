@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/nat/heap_table_store.h"
 #include "agent/nat/translator.h"
 #include "tests/packet/test_packets.h"
 
@@ -21,6 +22,9 @@ inline constexpr Endpoint kClient{kVmAddress, 40000};
 inline constexpr Ipv4Address kPublicAddress{203, 0, 113, 1};
 inline constexpr Endpoint kServer{{198, 51, 100, 1}, 443};
 inline constexpr Endpoint kOtherServer{{198, 51, 100, 2}, 443};
+
+/// How late a timeout or a hold may end at the default settings.
+inline constexpr Duration kSweepDelay = 2100ms;
 
 /// A packet for a VM. The fixture uses a VM's index as its port handle.
 struct Delivery {
@@ -57,6 +61,8 @@ struct Connection {
   std::uint16_t window = 64000;
   Bytes client_syn_options;
   Bytes server_syn_options;
+  /// What the translator added to the client's last segment.
+  std::uint32_t sequence_shift = 0;
 };
 
 /// A translator with one gateway and one VM, and no lease.
@@ -66,20 +72,29 @@ class TranslatorTest : public testing::Test {
 
   /// Starts again from the current `options` and `gateway`.
   void reset_translator();
+  /// Replaces the translator as a restarted agent does, on the same store.
+  void restart_translator();
   VmIndex add_vm();
-  void remove_vm(VmIndex vm_index) { translator->remove_vm(vm_ids.at(vm_index), current_time); }
-  /// Returns the last of the new leases.
-  LeaseConfig grant_blocks(std::uint32_t block_count, Ipv4Address address = kPublicAddress);
-  void deny_grants() {
-    translator->set_pool_status(kGatewayId, {.is_grant_denied = true}, current_time);
+  VmConfig make_vm_config(VmIndex vm_index) const {
+    return {vm_ids.at(vm_index), kGatewayId, kVmAddress, vm_index};
   }
-  GatewayDemand get_demand() { return translator->take_demands().at(0); }
-  const TranslatorCounters& get_counters() const { return translator->get_counters(); }
+  void update_vm(const VmConfig& config);
+  void remove_vm(VmIndex vm_index);
+  void add_lease(const LeaseConfig& lease);
+  /// Grants blocks to `owner`, by default `vm`. Returns the last of the new leases.
+  LeaseConfig grant_blocks(std::uint32_t block_count, Ipv4Address address = kPublicAddress,
+                           VmIndex owner = 0);
+  /// Adds a VM with one block.
+  VmIndex add_neighbor();
+  void set_pool_status(const PoolStatus& status);
+  void deny_grants() { set_pool_status({.is_grant_denied = true}); }
+  VmDemand get_demand() { return translator->take_demands().at(0); }
+  TranslatorCounters get_counters() const { return translator->get_counters(); }
 
   /// Calls handle_timeout at each of the translator's deadlines within `duration`.
   void advance_time(Duration duration);
 
-  /// Return the translated packet, after checking its checksums, if it was forwarded.
+  /// Return the translated packet, after checking its checksums, if it was forwarded without delay.
   std::optional<Bytes> send_outbound(VmIndex vm_index, Bytes bytes);
   std::optional<Delivery> send_inbound(Bytes bytes, LeaseId lease_id);
   /// Uses the newest lease of the packet's destination, as a border would.
@@ -103,6 +118,7 @@ class TranslatorTest : public testing::Test {
   GatewayConfig gateway{.id = kGatewayId};
   MonotonicTime current_time{1000s};
   RecordingSink sink;
+  std::shared_ptr<TableStore> store;
   std::unique_ptr<Translator> translator;
   VmIndex vm = 0;
   std::map<VmIndex, VmId> vm_ids;

@@ -1,0 +1,107 @@
+// A translator that takes over the tables of one that was killed.
+
+#include "tests/agent/nat/translator_fixture.h"
+
+namespace blocknat::nat {
+namespace {
+
+using RestartTest = TranslatorTest;
+
+TEST_F(RestartTest, KeepsFlowsAndCounters) {
+  grant_blocks(1);
+  Connection connection = open_connection({vm});
+  const Endpoint endpoint = *send_datagram(vm, 1);
+  const VmStatus status = translator->list_vms().at(0);
+
+  restart_translator();
+
+  EXPECT_EQ(translator->list_vms().at(0).created_flows, 2U);
+  EXPECT_EQ(translator->list_vms().at(0).outbound_bytes, status.outbound_bytes);
+  EXPECT_EQ(translator->list_vms().at(0).inbound_packets, 1U);
+  EXPECT_TRUE(send_from_server(connection, kTcpAck, 100));
+  EXPECT_EQ(send_datagram(vm, 1), endpoint);
+  EXPECT_TRUE(send_datagram(vm, 2));
+}
+
+TEST_F(RestartTest, TimeWithoutAnAgentDoesNotEndAHold) {
+  grant_blocks(1);
+  ASSERT_TRUE(send_datagram(vm, 1));
+  remove_vm(vm);
+  advance_time(150s);
+  current_time += 1000s;
+  restart_translator();
+  advance_time(30s);
+  EXPECT_TRUE(translator->take_released_leases().empty());
+  advance_time(2 * kSweepDelay);
+  EXPECT_EQ(translator->take_released_leases().size(), 1U);
+}
+
+TEST_F(RestartTest, EndsTheFlowsOfAVmThatIsNotDeclaredAgain) {
+  const LeaseConfig lease = grant_blocks(1);
+  Connection connection = open_connection({vm});
+
+  translator = std::make_unique<Translator>(options, *store, sink, current_time);
+  translator->add_lease(lease, current_time);
+  translator->finish_recovery(current_time);
+
+  EXPECT_TRUE(sink.deliveries.empty());
+  EXPECT_EQ(sink.border_packets.size(), 1U);
+  EXPECT_FALSE(send_from_server(connection, kTcpAck, 100));
+}
+
+TEST_F(RestartTest, FinishesAnInterruptedResize) {
+  gateway.min_ports_per_vm = 6400;
+  options.min_bucket_count = 512;
+  reset_translator();
+  grant_blocks(100);
+  std::vector<Endpoint> endpoints;
+  while (store->find_state(vm)->tables.previous_bucket_count == 0) {
+    endpoints.push_back(send_datagram(vm, ++last_client_port).value());
+  }
+
+  restart_translator();
+  advance_time(10ms);
+
+  EXPECT_EQ(store->find_state(vm)->tables.previous_bucket_count, 0U);
+  EXPECT_EQ(get_counters().held_tuple_count, 0U);
+  for (std::uint16_t port = 1; port <= endpoints.size(); ++port) {
+    ASSERT_EQ(send_datagram(vm, port), endpoints[port - 1]);
+    ASSERT_TRUE(send_inbound(make_udp_packet(kServer, endpoints[port - 1])));
+  }
+}
+
+TEST_F(RestartTest, SharedBlockKeepsItsImportedFlowsAndDrains) {
+  const VmIndex neighbor = add_vm();
+  const LeaseConfig lease{
+      .id = LeaseId(1000), .gateway_id = kGatewayId, .address = kPublicAddress, .first_port = 4096};
+  add_lease(lease);
+  for (const VmIndex owner : {vm, neighbor}) {
+    const flow::Flow flow{
+        .control = {.time_ms = static_cast<std::uint32_t>(current_time.time_since_epoch() / 1ms),
+                    .state = FlowState::Established},
+        .lease_id = lease.id.get_value(),
+        .remote_address = kServer.address.get_value(),
+        .public_address = kPublicAddress.get_value(),
+        .private_address = kVmAddress.get_value(),
+        .remote_port = kServer.port,
+        .public_port = static_cast<std::uint16_t>(lease.first_port + owner),
+        .private_port = 1,
+        .protocol = IpProtocol::Udp};
+    ASSERT_TRUE(translator->import_flows(vm_ids[owner], {&flow, 1}, current_time));
+  }
+  restart_translator();
+
+  for (const VmIndex owner : {vm, neighbor}) {
+    const Endpoint endpoint = send_datagram(owner, 1).value();
+    EXPECT_EQ(endpoint.port, lease.first_port + owner);
+    EXPECT_EQ(send_inbound(make_udp_packet(kServer, endpoint))->port_handle, owner);
+    EXPECT_FALSE(send_datagram(owner, 2));
+  }
+  advance_time(180s);
+  EXPECT_TRUE(translator->take_released_leases().empty());
+  advance_time(kSweepDelay);
+  EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
+}
+
+}  // namespace
+}  // namespace blocknat::nat
