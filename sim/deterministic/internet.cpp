@@ -28,13 +28,15 @@ void Internet::receive_packet(std::span<const std::uint8_t> bytes) {
   }
 }
 
-void Internet::check_block_idle(Endpoint first_endpoint, std::uint32_t port_count) {
+void Internet::check_block_idle(Endpoint first_endpoint, std::uint32_t port_count,
+                                Duration probation) {
   const Endpoint last_endpoint{first_endpoint.address,
                                static_cast<std::uint16_t>(first_endpoint.port + port_count - 1)};
   for (auto binding = bindings_.lower_bound({first_endpoint, IpProtocol{}});
        binding != bindings_.end() && binding->first.first <= last_endpoint; ++binding) {
     const TaggedPacket& request = binding->second;
-    if (get_world().scheduler.get_time() < get_reuse_time(request)) {
+    const Duration delay = request.protocol == IpProtocol::Tcp ? 0s : probation;
+    if (get_world().scheduler.get_time() + delay < get_reuse_time(request)) {
       get_world().report_violation(
           "early_grant: {} {} is leased again, but flow {} used it at {} ms",
           to_string(request.protocol), to_string(request.source), request.flow_id,

@@ -14,7 +14,7 @@ class Internet final : public Node {
   void receive_packet(std::span<const std::uint8_t> bytes);
   void route_packet(const TaggedPacket& packet);
   /// Checks that no tuple of a block that was just granted is still live or held.
-  void check_block_idle(Endpoint first_endpoint, std::uint32_t port_count);
+  void check_block_idle(Endpoint first_endpoint, std::uint32_t port_count, Duration probation);
 
  private:
   void check_binding(const TaggedPacket& request);

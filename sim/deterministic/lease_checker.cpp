@@ -117,7 +117,7 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
                  change.lease_id.get_value(), change.host_id.get_value(),
                  to_string(change.key.address), change.key.first_port, to_string(change.state));
     if (change.state == BlockState::Leased) {
-      record_grant(change);
+      record_grant(change, state.get_leases());
       const std::string& host_name =
           state.get_resources().get_hosts().find_by_uid(change.host_id.get_value())->name();
       host_grants_[host_name].push_back(change);
@@ -145,15 +145,21 @@ bool LeaseChecker::record_revision(const ClusterState& state) {
   return is_new;
 }
 
-void LeaseChecker::record_grant(const BlockChange& change) {
+void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases) {
   if (!lease_holders_.emplace(change.lease_id, change.host_id).second) {
     world_.report_violation("double_issued: lease {} is granted again",
                             change.lease_id.get_value());
   }
-  const HostId previous_holder = std::exchange(last_grants_[change.key], change).host_id;
+  const BlockChange previous_grant = std::exchange(last_grants_[change.key], change);
   world_.count_event("grants");
-  world_.internet.check_block_idle({change.key.address, change.key.first_port}, change.block_size);
-  if (previous_holder.is_valid() && previous_holder != change.host_id) {
+  // A VM may get its own block back at once.
+  if (change.owners.empty() || change.owners != previous_grant.owners) {
+    world_.internet.check_block_idle(change.key.get_endpoint(), change.block_size,
+                                     leases.needs_probation(change.key, change.block_size)
+                                         ? leases.get_probation_duration(change.key.address)
+                                         : 0s);
+  }
+  if (previous_grant.host_id.is_valid() && previous_grant.host_id != change.host_id) {
     world_.count_event("blocks granted to another host");
   }
 }

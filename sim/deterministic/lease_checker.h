@@ -42,7 +42,7 @@ class LeaseChecker final : public controller::StateObserver {
                              const ClusterState& state) override;
   /// Returns whether the revision of `state` is revealed for the first time.
   bool record_revision(const ClusterState& state);
-  void record_grant(const BlockChange& change);
+  void record_grant(const BlockChange& change, const LeaseMap& leases);
 
   World& world_;
   std::map<std::uint64_t, Revision> revealed_revisions_;

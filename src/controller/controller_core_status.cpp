@@ -108,7 +108,7 @@ std::vector<store::BorderWitness> ControllerCore::get_border_witnesses() const {
 }
 
 PoolStatus ControllerCore::get_pool_status(GatewayId gateway_id) {
-  return agent_publisher_.get_views().get_pool(gateway_id).status;
+  return agent_publisher_.get_views().get_pool(gateway_id).get_status();
 }
 
 proto::PeerStatus ControllerCore::make_peer_status() const {

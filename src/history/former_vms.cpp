@@ -10,6 +10,12 @@ namespace {
 /// No further segment is opened after this many bytes, which bounds the time of a lookup.
 constexpr std::uintmax_t kSearchBudgetBytes = 64 << 20;
 
+/// Returns whether the port has at most one possible VM, and `match` already describes it.
+bool has_owner(const LeaseMatch& match) {
+  return match.owner_id &&
+         (!match.owner_id->is_valid() || !match.candidate_vms.empty() || !match.former_vms.empty());
+}
+
 /// Returns the match of the tracker's current lease, or nullptr.
 LeaseMatch* find_match(const PortTracker& tracker, LeaseMatches& matches) {
   const auto& lease = tracker.get_lease();
@@ -23,7 +29,8 @@ void record_former_vms(const PortTracker& tracker, std::int64_t unix_ms, LeaseMa
   if (match == nullptr) {
     return;
   }
-  for (const proto::Vm* vm : list_lease_vms(tracker.get_resources(), *tracker.get_lease())) {
+  for (const proto::Vm* vm :
+       list_lease_vms(tracker.get_resources(), *tracker.get_lease(), tracker.get_port())) {
     if (match->candidate_vms.contains(vm->attachment_id())) {
       continue;
     }
@@ -60,7 +67,7 @@ Result<LeaseMatch*> search_segment(const SegmentFile& file, const LookupQuery& q
 
 void find_former_vms(const std::filesystem::path& directory, const LookupQuery& query,
                      LeaseMatches& matches) {
-  if (matches.empty()) {
+  if (std::ranges::all_of(matches, [](const auto& entry) { return has_owner(entry.second); })) {
     return;
   }
   std::vector<SegmentFile> files = list_segments(directory);
@@ -81,7 +88,7 @@ void find_former_vms(const std::filesystem::path& directory, const LookupQuery& 
     search_start_unix_ms = files.back().start_unix_ms;
     searched_bytes += files.back().size;
   }
-  if (incomplete_match != nullptr) {
+  if (incomplete_match != nullptr && !has_owner(*incomplete_match)) {
     incomplete_match->search_start_unix_ms = search_start_unix_ms;
   }
 }

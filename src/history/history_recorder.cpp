@@ -27,7 +27,14 @@ std::string encode_record(const proto::LogEntry& entry, const StateChanges& chan
       record.add_host_ids(block.host_id.get_value());
       record.add_gateway_ids(block.gateway_id.get_value());
       record.add_block_sizes(block.block_size);
+      record.add_owner_counts(can_send(block.state) ? block.owners.size() : 0);
+      if (can_send(block.state)) {
+        append_owners(block.owners, *record.mutable_vm_ids());
+      }
     }
+  }
+  if (record.vm_ids().empty()) {
+    record.clear_owner_counts();
   }
   return record.SerializeAsString();
 }

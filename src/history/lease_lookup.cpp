@@ -25,11 +25,13 @@ void add_gap(const LookupQuery& query, const Gap& gap, LookupResult& result) {
   }
 }
 
-void add_match(const ResourceSet& resources, const PortLease& lease, LeaseMatches& matches) {
+void add_match(const ResourceSet& resources, const PortLease& lease, std::uint16_t port,
+               LeaseMatches& matches) {
   LeaseMatch& match = matches[lease.lease_id];
   match.first_port = lease.key.first_port;
   match.port_count = lease.block_size;
   match.host_id = lease.host_id;
+  match.owner_id = find_port_owner(lease, port);
   if (const auto* gateway = resources.get_gateways().find_by_uid(lease.gateway_id.get_value())) {
     match.gateway = gateway->name();
     match.tenant = gateway->tenant();
@@ -37,7 +39,7 @@ void add_match(const ResourceSet& resources, const PortLease& lease, LeaseMatche
   if (const auto* host = resources.get_hosts().find_by_uid(lease.host_id.get_value())) {
     match.host = host->name();
   }
-  for (const proto::Vm* vm : list_lease_vms(resources, lease)) {
+  for (const proto::Vm* vm : list_lease_vms(resources, lease, port)) {
     match.candidate_vms.try_emplace(vm->attachment_id(), *vm);
   }
 }
@@ -54,7 +56,7 @@ Status replay_segment(const SegmentFile& file, std::optional<std::int64_t> next_
   const auto match_state_until = [&](std::int64_t end_unix_ms) {
     if (tracker.get_lease() &&
         overlaps_query(query, state_unix_ms, std::max(state_unix_ms, end_unix_ms))) {
-      add_match(tracker.get_resources(), *tracker.get_lease(), result.leases);
+      add_match(tracker.get_resources(), *tracker.get_lease(), query.endpoint.port, result.leases);
     }
   };
   for (proto::HistoryRecord record;
@@ -104,8 +106,8 @@ void match_lease(const ClusterState& state, Endpoint endpoint, LeaseMatches& mat
   if (block.lease_id.is_valid() && can_send(block.state)) {
     add_match(state.get_resources(),
               {address->get_key(block_index), address->block_size, block.lease_id, block.host_id,
-               address->gateway_id},
-              matches);
+               address->gateway_id, state.get_leases().get_owners(block)},
+              endpoint.port, matches);
   }
 }
 

@@ -25,7 +25,9 @@ struct LeaseMatch {
   std::string tenant;
   std::string gateway;
   std::string host;
-  /// The gateway's VMs on the host, by attachment ID.
+  /// The VM that owns the port: see find_port_owner. It is the only candidate or former VM.
+  std::optional<VmId> owner_id;
+  /// The VMs that may have used the port, by attachment ID.
   std::map<std::uint64_t, proto::Vm> candidate_vms;
   /// The VMs that left the host or gateway earlier during the lease, by attachment ID. An agent
   /// that was cut off from the controllers went on serving them.

@@ -6,11 +6,21 @@
 
 namespace blocknat::history {
 
-std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const PortLease& lease) {
+std::optional<VmId> find_port_owner(const PortLease& lease, std::uint16_t port) {
+  if (lease.owners.empty()) {
+    return std::nullopt;
+  }
+  return lease.owners[(port - lease.key.first_port) * lease.owners.size() / lease.block_size];
+}
+
+std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const PortLease& lease,
+                                             std::uint16_t port) {
+  const std::optional<VmId> owner_id = find_port_owner(lease, port);
   std::vector<const proto::Vm*> vms;
   for (const std::uint64_t vm_uid : resources.get_host_vm_uids(lease.host_id.get_value())) {
     const proto::Vm* vm = resources.get_vms().find_by_uid(vm_uid);
-    if (GatewayId(vm->gateway_uid()) == lease.gateway_id) {
+    if (owner_id ? VmId(vm->attachment_id()) == *owner_id
+                 : GatewayId(vm->gateway_uid()) == lease.gateway_id) {
       vms.push_back(vm);
     }
   }
@@ -20,10 +30,10 @@ std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const
 Status PortTracker::load_snapshot(const Frame& frame) {
   google::protobuf::Arena arena;
   auto& snapshot = *google::protobuf::Arena::CreateMessage<proto::Snapshot>(&arena);
-  if (!parse_payload(frame, snapshot) || snapshot.format_version() != kLogFormatVersion) {
-    return make_error("the snapshot is malformed or does not have format_version={}",
-                      kLogFormatVersion);
+  if (!parse_payload(frame, snapshot)) {
+    return make_error("the snapshot is malformed");
   }
+  BLOCKNAT_RETURN_IF_ERROR(check_format_version(snapshot));
   auto& vms = *snapshot.mutable_resources()->mutable_vms();
   const auto is_untracked = [this](const proto::Vm& vm) {
     return !hosts_.contains(HostId(vm.host_uid()));
@@ -41,11 +51,16 @@ Status PortTracker::load_snapshot(const Frame& frame) {
   for (const proto::HostBlocksSnapshot& blocks : snapshot.host_blocks()) {
     const int block_count = std::min({blocks.block_keys_size(), blocks.lease_ids_size(),
                                       static_cast<int>(blocks.states().size())});
+    const std::string& owner_counts = blocks.owner_counts();
+    std::span<const std::uint64_t> vm_ids = to_span(blocks.vm_ids());
     for (int index = 0; index < block_count; ++index) {
+      const auto owners = take_owners(vm_ids, index < std::ssize(owner_counts)
+                                                  ? static_cast<std::uint8_t>(owner_counts[index])
+                                                  : 0);
       if (can_send(static_cast<BlockState>(blocks.states()[index]))) {
         update_lease({BlockKey::from_integer(blocks.block_keys(index)), address->block_size(),
                       LeaseId(blocks.lease_ids(index)), HostId(blocks.host_id()),
-                      GatewayId(address->gateway_id())});
+                      GatewayId(address->gateway_id()), owners.value_or(LeaseOwners())});
       }
     }
   }
@@ -61,10 +76,13 @@ void PortTracker::apply_record(const proto::HistoryRecord& record) {
   const int block_count =
       std::min({record.block_keys_size(), record.block_sizes_size(), record.lease_ids_size(),
                 record.host_ids_size(), record.gateway_ids_size()});
+  std::span<const std::uint64_t> vm_ids = to_span(record.vm_ids());
   for (int index = 0; index < block_count; ++index) {
+    const auto owners =
+        take_owners(vm_ids, index < record.owner_counts_size() ? record.owner_counts(index) : 0);
     update_lease({BlockKey::from_integer(record.block_keys(index)), record.block_sizes(index),
                   LeaseId(record.lease_ids(index)), HostId(record.host_ids(index)),
-                  GatewayId(record.gateway_ids(index))});
+                  GatewayId(record.gateway_ids(index)), owners.value_or(LeaseOwners())});
   }
 }
 

@@ -21,10 +21,17 @@ struct PortLease {
   LeaseId lease_id;
   HostId host_id;
   GatewayId gateway_id;
+  LeaseOwners owners;
 };
 
-/// Returns the VMs of the lease's gateway on the lease's host.
-std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const PortLease& lease);
+/// Returns the VM that owns `port` of the lease, which is invalid for an unused slice. Returns
+/// nothing for a block that a 0.1.0 agent shared.
+std::optional<VmId> find_port_owner(const PortLease& lease, std::uint16_t port);
+
+/// Returns the declared VMs that may use `port` of the lease: its owner, or in a shared block, the
+/// gateway's VMs on the host.
+std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const PortLease& lease,
+                                             std::uint16_t port);
 
 /// The part of the cluster's state that concerns one public port: its lease, and the declared
 /// resources without the VMs of hosts outside `hosts`.
@@ -37,6 +44,7 @@ class PortTracker {
   void apply_record(const proto::HistoryRecord& record);
 
   const std::optional<PortLease>& get_lease() const { return lease_; }
+  std::uint16_t get_port() const { return endpoint_.port; }
   const ResourceSet& get_resources() const { return resources_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "state/features.h"
 #include "state/resources/resource_kind.h"
 
 namespace blocknat {
@@ -123,6 +124,27 @@ AddressUse ClusterState::get_address_use(Ipv4Address address) const {
   return iterator == inactive_addresses_.end() ? AddressUse::Active : iterator->second;
 }
 
+bool ClusterState::can_reassign_address(const AddressBlocks& blocks, bool is_removal) const {
+  if (blocks.free_count == blocks.blocks.size()) {
+    return true;
+  }
+  return !is_removal && has_feature(get_enabled_features(), Feature::EarlyReclaim) &&
+         leases_.get_unowned_count() == 0 &&
+         std::ranges::none_of(blocks.blocks, [](const Block& block) {
+           return block.state == BlockState::Leased || block.state == BlockState::Fencing;
+         });
+}
+
+bool ClusterState::ends_quarantine_early(const Block& block) const {
+  // Without a holder, the flows may be those of a lost history or of another gateway.
+  return has_feature(get_enabled_features(), Feature::EarlyReclaim) && block.host_id.is_valid();
+}
+
+Duration ClusterState::get_quarantine_duration(BlockKey key) const {
+  const AddressBlocks& blocks = *leases_.find_address(key.address);
+  return ends_quarantine_early(*leases_.find_block(key)) ? blocks.reuse_delay : blocks.quarantine;
+}
+
 void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change_set,
                                           StateChanges& changes) {
   encoded_resources_.reset();
@@ -190,8 +212,23 @@ Status ClusterState::apply_registration(const proto::Registration& registration,
 Status ClusterState::apply_assignment(const proto::AddressAssignment& assignment,
                                       StateChanges& changes) {
   const Ipv4Address address(assignment.address());
+  std::vector<BlockKey> quarantined_keys;
+  std::uint32_t previous_block_size = 0;
+  Duration previous_quarantine{};
+  if (const AddressBlocks* previous = leases_.find_address(address);
+      previous != nullptr && can_reassign_address(*previous, assignment.gateway_id() == 0)) {
+    previous_block_size = previous->block_size;
+    previous_quarantine = previous->quarantine;
+    quarantined_keys = free_quarantined_blocks(*previous, changes);
+  }
   BLOCKNAT_RETURN_IF_ERROR(
       leases_.assign_address(address, GatewayId(assignment.gateway_id()), assignment.block_size()));
+  for (const BlockKey ports : quarantined_keys) {
+    for (const BlockKey key :
+         leases_.quarantine_moved_ports(ports, previous_block_size, previous_quarantine)) {
+      record_block_change(key, BlockState::Free, BlockState::Quarantined, &changes);
+    }
+  }
   inactive_addresses_.erase(address);
   changes.addresses.push_back(address);
   if (const AddressBlocks* blocks = leases_.find_address(address)) {
@@ -201,18 +238,35 @@ Status ClusterState::apply_assignment(const proto::AddressAssignment& assignment
   return {};
 }
 
-Status ClusterState::apply_grant(const proto::Grant& grant, StateChanges* changes) {
-  const HostId host_id(grant.host_id());
-  if (!incarnations_.contains(host_id)) {
-    return make_error("grant names unregistered host_id={}", grant.host_id());
+std::vector<BlockKey> ClusterState::free_quarantined_blocks(const AddressBlocks& blocks,
+                                                            StateChanges& changes) {
+  std::vector<BlockKey> keys;
+  for (std::size_t index = 0; index < blocks.blocks.size(); ++index) {
+    if (blocks.blocks[index].state == BlockState::Quarantined) {
+      keys.push_back(blocks.get_key(index));
+      BLOCKNAT_CHECK(change_block_state(keys.back(), BlockState::Free, &changes).has_value());
+    }
   }
+  return keys;
+}
+
+Status ClusterState::apply_grant(const proto::Grant& grant, StateChanges* changes) {
+  const std::optional<LeaseOwners> owners = decode_owners(to_span(grant.vm_ids()));
+  if (!owners || !incarnations_.contains(HostId(grant.host_id()))) {
+    return make_error("grant names unregistered host_id={}, or has invalid vm_ids",
+                      grant.host_id());
+  }
+  LeaseTerms terms{.host_id = HostId(grant.host_id()),
+                   .owners = scope_ == StateScope::Full ? *owners : LeaseOwners(),
+                   .is_reissued = grant.reissued()};
   for (const std::uint64_t block_key : grant.block_keys()) {
     const BlockKey key = BlockKey::from_integer(block_key);
-    BLOCKNAT_RETURN_IF_ERROR(leases_.grant_block(key, LeaseId(next_lease_id_++), host_id));
-    if (changes != nullptr) {
-      changes->blocks.push_back(describe_block(key));
-      changes->blocks.back().previous_state = BlockState::Free;
+    if (grant.reissued()) {
+      record_block_change(key, std::nullopt, BlockState::Free, changes);
     }
+    terms.lease_id = LeaseId(next_lease_id_++);
+    BLOCKNAT_RETURN_IF_ERROR(leases_.grant_block(key, terms));
+    record_block_change(key, BlockState::Free, BlockState::Leased, changes);
   }
   return {};
 }
@@ -244,23 +298,33 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
 
 Status ClusterState::change_block_state(BlockKey key, BlockState state, StateChanges* changes,
                                         bool needs_probation) {
-  if (changes != nullptr && leases_.find_block(key) != nullptr) {
-    changes->blocks.push_back(describe_block(key));
-    changes->blocks.back().state = state;
+  record_block_change(key, std::nullopt, state, changes);
+  std::optional<Duration> probation;
+  if (const Block* block = leases_.find_block(key);
+      block != nullptr && (needs_probation || block->state != BlockState::Leased)) {
+    const AddressBlocks& blocks = *leases_.find_address(key.address);
+    const bool is_early = block->state == BlockState::Quarantined && ends_quarantine_early(*block);
+    probation = is_early ? blocks.get_early_probation() : blocks.reuse_delay;
   }
-  return leases_.change_block_state(key, state, needs_probation);
+  return leases_.change_block_state(key, state, probation);
 }
 
-BlockChange ClusterState::describe_block(BlockKey key) const {
+void ClusterState::record_block_change(BlockKey key, std::optional<BlockState> previous_state,
+                                       BlockState state, StateChanges* changes) const {
+  const Block* block = changes != nullptr ? leases_.find_block(key) : nullptr;
+  if (block == nullptr) {
+    return;
+  }
   const AddressBlocks& blocks = *leases_.find_address(key.address);
-  const Block& block = *leases_.find_block(key);
-  return {.key = key,
-          .lease_id = block.lease_id,
-          .host_id = block.host_id,
-          .gateway_id = blocks.gateway_id,
-          .block_size = static_cast<std::uint16_t>(blocks.block_size),
-          .previous_state = block.state,
-          .state = block.state};
+  changes->blocks.push_back(
+      {.key = key,
+       .lease_id = block->lease_id,
+       .host_id = block->host_id,
+       .gateway_id = blocks.gateway_id,
+       .block_size = static_cast<std::uint16_t>(blocks.block_size),
+       .previous_state = previous_state.value_or(block->state),
+       .state = state,
+       .owners = scope_ == StateScope::Full ? leases_.get_owners(*block) : LeaseOwners()});
 }
 
 void ClusterState::revoke_host_leases(HostId host_id, bool skip_rounds, StateChanges& changes) {

@@ -15,7 +15,7 @@
 
 namespace blocknat {
 
-/// Selects how much state a node keeps. Borders keep no VMs.
+/// Selects how much state a node keeps. Borders keep no VMs, and no owners of leases.
 enum class StateScope { Full, Border };
 
 /// The agent process that a host's leases belong to (S0). Incarnations and lease IDs come from
@@ -37,6 +37,7 @@ struct BlockChange {
   std::uint16_t block_size = 0;
   BlockState previous_state = BlockState::Free;
   BlockState state = BlockState::Free;
+  LeaseOwners owners;
 };
 
 /// Accumulates what log records changed, for consumers that keep derived tables.
@@ -45,7 +46,7 @@ struct StateChanges {
   bool reloaded = false;
   /// In log order.
   std::vector<BlockChange> blocks;
-  /// Addresses that were assigned, reassigned or removed. Their blocks were all free then.
+  /// Addresses that were assigned, reassigned or removed. None of their blocks was leased then.
   std::vector<Ipv4Address> addresses;
   /// Hosts whose declaration, VMs or incarnation changed.
   std::vector<HostId> hosts;
@@ -68,7 +69,8 @@ class ClusterState {
 
   /// Fails if `encoded_snapshot` is malformed, inconsistent or of another format version.
   static Result<ClusterState> decode_snapshot(std::string_view encoded_snapshot, StateScope scope);
-  std::string encode_snapshot(StateScope scope) const;
+  /// The order in which blocks were freed takes 2 bytes per block, and only a leader uses it.
+  std::string encode_snapshot(StateScope scope, bool includes_release_order = false) const;
 
   /// Applies the successor of the current revision. Any other entry fails and changes nothing.
   /// An entry with an invalid record, which no correct leader writes, fails and leaves the state
@@ -95,6 +97,10 @@ class ClusterState {
   const std::map<Ipv4Address, AddressUse>& get_inactive_addresses() const {
     return inactive_addresses_;
   }
+  /// Returns whether `blocks` can move to another gateway, or leave the map if `is_removal`.
+  bool can_reassign_address(const AddressBlocks& blocks, bool is_removal) const;
+  /// Returns how long the block at `key`, which must exist, stays quarantined (S7).
+  Duration get_quarantine_duration(BlockKey key) const;
   const proto::Takeover& get_leader() const { return leader_; }
   /// Returns a mask for has_feature in state/features.h.
   std::uint64_t get_enabled_features() const { return leader_.enabled_features(); }
@@ -120,7 +126,12 @@ class ClusterState {
   void apply_revoke_all(const proto::RevokeAll& revoke_all, StateChanges& changes);
   Status change_block_state(BlockKey key, BlockState state, StateChanges* changes,
                             bool needs_probation = false);
-  BlockChange describe_block(BlockKey key) const;
+  bool ends_quarantine_early(const Block& block) const;
+  /// Adds the block's transition to `changes`, which may be null. The default `previous_state` is
+  /// the current one.
+  void record_block_change(BlockKey key, std::optional<BlockState> previous_state, BlockState state,
+                           StateChanges* changes) const;
+  std::vector<BlockKey> free_quarantined_blocks(const AddressBlocks& blocks, StateChanges& changes);
   void revoke_host_leases(HostId host_id, bool skip_rounds, StateChanges& changes);
   void refresh_address(const AddressBlocks& blocks);
   void refresh_addresses();

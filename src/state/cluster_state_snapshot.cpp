@@ -1,4 +1,5 @@
 #include "state/cluster_state.h"
+#include "state/features.h"
 
 namespace blocknat {
 namespace {
@@ -15,12 +16,12 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
       snapshot.next_lease_id() > kMaxNextLeaseId) {
     return make_error("snapshot of {} bytes is malformed", encoded_snapshot.size());
   }
-  if (snapshot.format_version() != kLogFormatVersion) {
-    return make_error("snapshot has format_version={}, expected {}", snapshot.format_version(),
-                      kLogFormatVersion);
-  }
+  BLOCKNAT_RETURN_IF_ERROR(check_format_version(snapshot));
   if (scope == StateScope::Border) {
     snapshot.mutable_resources()->clear_vms();
+    for (proto::HostBlocksSnapshot& blocks : *snapshot.mutable_host_blocks()) {
+      blocks.clear_owner_counts();
+    }
   }
   BLOCKNAT_ASSIGN_OR_RETURN(leases, LeaseMap::import_snapshot(snapshot));
   ClusterState state(scope);
@@ -44,11 +45,13 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
   return state;
 }
 
-std::string ClusterState::encode_snapshot(StateScope scope) const {
+std::string ClusterState::encode_snapshot(StateScope scope, bool includes_release_order) const {
   proto::Snapshot snapshot;
-  snapshot.set_format_version(kLogFormatVersion);
+  const bool is_full = scope == StateScope::Full;
+  const bool has_owners = is_full && has_feature(get_enabled_features(), Feature::VmLeases);
+  snapshot.set_format_version(has_owners ? kOwnersFormatVersion : kLogFormatVersion);
   *snapshot.mutable_revision() = to_proto(revision_);
-  leases_.export_snapshot(snapshot);
+  leases_.export_snapshot(snapshot, /*includes_owners=*/is_full, includes_release_order);
   for (const auto& [host_id, incarnation] : incarnations_) {
     proto::IncarnationSnapshot& output = *snapshot.add_incarnations();
     output.set_host_id(host_id.get_value());
@@ -69,7 +72,7 @@ std::string ClusterState::encode_snapshot(StateScope scope) const {
   // The concatenation of encoded messages is the encoding of their merge.
   const EncodedResources& resources = get_encoded_resources();
   std::string bytes;
-  const std::string_view vms = scope == StateScope::Full ? resources.vms : std::string_view();
+  const std::string_view vms = is_full ? resources.vms : std::string_view();
   bytes.reserve(snapshot.ByteSizeLong() + resources.without_vms.size() + vms.size());
   snapshot.AppendToString(&bytes);
   bytes.append(resources.without_vms).append(vms);

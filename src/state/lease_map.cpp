@@ -68,6 +68,25 @@ std::span<const HostBlock> LeaseMap::get_host_blocks(HostId host_id) const {
   return iterator == host_blocks_.end() ? std::span<const HostBlock>() : iterator->second;
 }
 
+const HostBlock* LeaseMap::find_host_block(HostId host_id, LeaseId lease_id) const {
+  const std::span<const HostBlock> blocks = get_host_blocks(host_id);
+  const auto block = std::ranges::lower_bound(blocks, lease_id, {}, &HostBlock::lease_id);
+  return block != blocks.end() && block->lease_id == lease_id ? &*block : nullptr;
+}
+
+LeaseOwners LeaseMap::get_owners(const HostBlock& block) const {
+  if (block.vm_id.is_valid()) {
+    return {block.vm_id};
+  }
+  const auto slices = slice_owners_.find(block.lease_id);
+  return slices == slice_owners_.end() ? LeaseOwners() : slices->second;
+}
+
+LeaseOwners LeaseMap::get_owners(const Block& block) const {
+  const HostBlock* host_block = find_host_block(block.host_id, block.lease_id);
+  return host_block == nullptr ? LeaseOwners() : get_owners(*host_block);
+}
+
 std::vector<BlockKey> LeaseMap::list_leased_blocks(HostId host_id) const {
   std::vector<BlockKey> keys;
   for (const HostBlock& block : get_host_blocks(host_id)) {
@@ -137,33 +156,63 @@ void LeaseMap::update_delays(Ipv4Address address, Duration quarantine, Duration 
   }
 }
 
-Status LeaseMap::grant_block(BlockKey key, LeaseId lease_id, HostId host_id) {
-  return occupy_block(key, {.lease_id = lease_id, .host_id = host_id, .state = BlockState::Leased});
+std::vector<BlockKey> LeaseMap::quarantine_moved_ports(BlockKey ports, std::uint32_t port_count,
+                                                       Duration quarantine) {
+  AddressBlocks& blocks = addresses_.at(ports.address);
+  blocks.has_moved_quarantine = true;
+  blocks.quarantine = std::max(blocks.quarantine, quarantine);
+  std::vector<BlockKey> keys;
+  for (std::uint32_t port = ports.first_port & ~(blocks.block_size - 1);
+       port < ports.first_port + port_count; port += blocks.block_size) {
+    const BlockKey key{ports.address, static_cast<std::uint16_t>(port)};
+    if (occupy_block(key, {}, BlockState::Quarantined)) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
 }
 
-Status LeaseMap::change_block_state(BlockKey key, BlockState state, bool needs_probation) {
+Status LeaseMap::grant_block(BlockKey key, const LeaseTerms& terms) {
+  if (terms.is_reissued) {
+    const Block* block = find_block(key);
+    if (block == nullptr || block->state != BlockState::Quarantined ||
+        get_owners(*block) != terms.owners) {
+      return make_error(
+          "block {}:{} cannot be reissued: it is not quarantined with the same owners",
+          to_string(key.address), key.first_port);
+    }
+    // The block keeps the probation that it had: its owners need none against their own flows.
+    set_block_state(*find_position(key), BlockState::Free);
+  }
+  return occupy_block(key, terms, BlockState::Leased);
+}
+
+Status LeaseMap::change_block_state(BlockKey key, BlockState state,
+                                    std::optional<Duration> probation) {
   const std::optional<BlockPosition> position = find_position(key);
   if (!position || !is_valid_transition(position->address.blocks[position->index].state, state)) {
     return make_transition_error(key, find_block(key), state);
   }
-  const auto& [blocks, index] = *position;
-  const Block& block = blocks.blocks[index];
-  const bool was_revoked = block.state != BlockState::Leased;
-  remove_from_totals(key, block);
-  update_host_index(block, state);
-  blocks.blocks.set_state(index, state);
-  if (state != BlockState::Free) {
-    add_to_totals(key, block);
-    return {};
+  if (state == BlockState::Free && probation) {
+    probations_.insert_ports(key.get_endpoint(), position->address.block_size, *probation);
+  } else if (state == BlockState::Free) {
+    probations_.erase_ports(key.get_endpoint(), position->address.block_size);
   }
-  ++blocks.free_count;
-  if (was_revoked || needs_probation) {
-    probations_.insert_ports(key.get_endpoint(), blocks.block_size, blocks.reuse_delay);
-    ++blocks.probation_count;
-  } else {
-    probations_.erase_ports(key.get_endpoint(), blocks.block_size);
-  }
+  set_block_state(*position, state);
   return {};
+}
+
+void LeaseMap::set_block_state(const BlockPosition& position, BlockState state) {
+  const auto& [blocks, index] = position;
+  remove_from_totals(position);
+  update_host_index(blocks.blocks[index], state);
+  blocks.blocks.set_state(index, state);
+  if (state == BlockState::Free) {
+    ++blocks.free_count;
+    blocks.probation_count += needs_probation(blocks.get_key(index), blocks.block_size) ? 1 : 0;
+  } else {
+    add_to_totals(position);
+  }
 }
 
 void LeaseMap::revoke_all_blocks() {
@@ -177,10 +226,11 @@ void LeaseMap::revoke_all_blocks() {
   for (auto& [address, blocks] : addresses_) {
     blocks.free_count = 0;
     blocks.probation_count = 0;
+    blocks.has_moved_quarantine = false;
     blocks.blocks = BlockArray(blocks.blocks.size());
     for (std::size_t index = 0; index < blocks.blocks.size(); ++index) {
       blocks.blocks.occupy_block(index, {.state = BlockState::Fencing});
-      add_to_totals(blocks.get_key(index), blocks.blocks[index]);
+      add_to_totals({blocks, index});
     }
   }
 }
@@ -192,19 +242,23 @@ std::optional<LeaseMap::BlockPosition> LeaseMap::find_position(BlockKey key) {
   return index ? std::optional(BlockPosition{entry->second, *index}) : std::nullopt;
 }
 
-void LeaseMap::add_to_totals(BlockKey key, const Block& block) {
+void LeaseMap::add_to_totals(const BlockPosition& position) {
+  const BlockKey key = position.address.get_key(position.index);
+  const Block& block = position.address.blocks[position.index];
   if (block.state == BlockState::Leased) {
     ++leased_count_;
     digest_ ^= compute_lease_hash(key, block.lease_id, block.host_id);
   } else {
     ++revoked_counts_[key.address];
     ++revoked_count_;
-    unowned_count_ += block.host_id.is_valid() ? 0 : 1;
+    unowned_count_ += block.host_id.is_valid() || position.address.has_moved_quarantine ? 0 : 1;
     fencing_count_ += block.state == BlockState::Fencing ? 1 : 0;
   }
 }
 
-void LeaseMap::remove_from_totals(BlockKey key, const Block& block) {
+void LeaseMap::remove_from_totals(const BlockPosition& position) {
+  const BlockKey key = position.address.get_key(position.index);
+  const Block& block = position.address.blocks[position.index];
   if (block.state == BlockState::Leased) {
     --leased_count_;
     digest_ ^= compute_lease_hash(key, block.lease_id, block.host_id);
@@ -213,28 +267,33 @@ void LeaseMap::remove_from_totals(BlockKey key, const Block& block) {
       revoked_counts_.erase(key.address);
     }
     --revoked_count_;
-    unowned_count_ -= block.host_id.is_valid() ? 0 : 1;
+    unowned_count_ -= block.host_id.is_valid() || position.address.has_moved_quarantine ? 0 : 1;
     fencing_count_ -= block.state == BlockState::Fencing ? 1 : 0;
   }
 }
 
-Status LeaseMap::occupy_block(BlockKey key, const Block& block) {
+Status LeaseMap::occupy_block(BlockKey key, const LeaseTerms& terms, BlockState state) {
   const std::optional<BlockPosition> position = find_position(key);
-  if (!position || position->address.blocks[position->index].state != BlockState::Free) {
-    return make_transition_error(key, find_block(key), block.state);
+  if (!position || !position->address.blocks.is_free(position->index)) {
+    return make_transition_error(key, find_block(key), state);
   }
   const auto& [blocks, index] = *position;
-  blocks.blocks.occupy_block(index, block);
+  blocks.blocks.occupy_block(index, {terms.lease_id, terms.host_id, state});
   --blocks.free_count;
   blocks.probation_count -= needs_probation(key, blocks.block_size) ? 1 : 0;
-  add_to_totals(key, block);
-  if (block.host_id.is_valid()) {
-    host_blocks_[block.host_id].push_back(
-        {.lease_id = block.lease_id,
+  add_to_totals(*position);
+  if (terms.host_id.is_valid()) {
+    host_blocks_[terms.host_id].push_back(
+        {.lease_id = terms.lease_id,
+         .vm_id = terms.owners.size() == 1 ? terms.owners.front() : VmId(),
          .key = key,
          .gateway_id = blocks.gateway_id,
          .block_size = static_cast<std::uint16_t>(blocks.block_size),
-         .state = block.state});
+         .state = state,
+         .is_reissued = terms.is_reissued});
+  }
+  if (terms.owners.size() > 1) {
+    slice_owners_[terms.lease_id] = terms.owners;
   }
   return {};
 }
@@ -248,7 +307,10 @@ void LeaseMap::update_host_index(const Block& block, BlockState state) {
   const auto entry = std::ranges::lower_bound(blocks, block.lease_id, {}, &HostBlock::lease_id);
   if (state != BlockState::Free) {
     entry->state = state;
-  } else if (blocks.size() > 1) {
+    return;
+  }
+  slice_owners_.erase(block.lease_id);
+  if (blocks.size() > 1) {
     blocks.erase(entry);
   } else {
     host_blocks_.erase(host);

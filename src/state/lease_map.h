@@ -15,6 +15,7 @@
 #include "base/time.h"
 #include "protocol/log.pb.h"
 #include "state/block_array.h"
+#include "state/lease_owners.h"
 #include "state/probation_set.h"
 #include "state/resources/block_layout.h"
 
@@ -47,13 +48,17 @@ struct AddressBlocks {
   std::uint32_t free_count = 0;
   /// The free blocks that need probation (S11).
   std::uint32_t probation_count = 0;
-  /// The longest quarantine (S7) that the gateway's timeouts have required since the assignment.
-  /// It never decreases, because a holder that is cut off keeps its old timeouts.
+  /// The longest time for which a revoked UDP or ICMP flow and its hold could have lasted (S7). It
+  /// never decreases, because a holder that is cut off keeps its old timeouts.
   Duration quarantine{};
   /// The gateway's last declared value.
   Duration reuse_delay{};
+  /// The revoked blocks without a holder were quarantined in another gateway, not by a RevokeAll.
+  bool has_moved_quarantine = false;
   BlockArray blocks;
 
+  /// Returns the probation that covers the rest of `quarantine` after only `reuse_delay` of it.
+  Duration get_early_probation() const { return std::max(reuse_delay, quarantine - reuse_delay); }
   BlockKey get_key(std::size_t block_index) const {
     return {.address = address,
             .first_port = static_cast<std::uint16_t>(kFirstLeasedPort + block_index * block_size)};
@@ -63,10 +68,22 @@ struct AddressBlocks {
 /// A leased or revoked block in the index by host.
 struct HostBlock {
   LeaseId lease_id;
+  /// The VM that owns the whole block, if there is one. See LeaseMap::get_owners.
+  VmId vm_id;
   BlockKey key;
   GatewayId gateway_id;
   std::uint16_t block_size = 0;
   BlockState state = BlockState::Leased;
+  /// The lease cut a quarantine short, so its release must start another (S7).
+  bool is_reissued = false;
+};
+
+/// The terms of a new lease.
+struct LeaseTerms {
+  LeaseId lease_id;
+  HostId host_id;
+  LeaseOwners owners;
+  bool is_reissued = false;
 };
 
 /// Returns one leased block's term in the lease digest, which is the XOR of all terms.
@@ -82,7 +99,8 @@ class LeaseMap {
 
   /// Fails if the addresses of `snapshot` are inconsistent or do not match its digest.
   static Result<LeaseMap> import_snapshot(const proto::Snapshot& snapshot);
-  void export_snapshot(proto::Snapshot& snapshot) const;
+  void export_snapshot(proto::Snapshot& snapshot, bool includes_owners,
+                       bool includes_release_order) const;
 
   /// The iteration order is unspecified.
   const AddressMap& get_addresses() const { return addresses_; }
@@ -103,6 +121,10 @@ class LeaseMap {
   void prefetch_blocks(const google::protobuf::RepeatedField<std::uint64_t>& block_keys) const;
   /// Returns the leased and revoked blocks of a host, sorted by lease ID.
   std::span<const HostBlock> get_host_blocks(HostId host_id) const;
+  const HostBlock* find_host_block(HostId host_id, LeaseId lease_id) const;
+  LeaseOwners get_owners(const HostBlock& block) const;
+  LeaseOwners get_owners(const Block& block) const;
+  bool has_slices() const { return !slice_owners_.empty(); }
   std::vector<BlockKey> list_leased_blocks(HostId host_id) const;
   /// Returns the blocks that are fencing or quarantined.
   std::vector<BlockKey> list_revoked_blocks() const;
@@ -117,11 +139,16 @@ class LeaseMap {
   /// its blocks are free.
   Status assign_address(Ipv4Address address, GatewayId gateway_id, std::uint32_t block_size);
   void update_delays(Ipv4Address address, Duration quarantine, Duration reuse_delay);
-  /// Fails unless the block is free. `lease_id` must be above every lease ID of the host.
-  Status grant_block(BlockKey key, LeaseId lease_id, HostId host_id);
+  /// Quarantines the blocks of a newly assigned address that overlap `ports`, which the previous
+  /// gateway had quarantined for `quarantine`. Returns those that were free.
+  std::vector<BlockKey> quarantine_moved_ports(BlockKey ports, std::uint32_t port_count,
+                                               Duration quarantine);
+  /// Fails unless the block is free, or with `is_reissued`, quarantined with the same owners. The
+  /// lease ID must be above every lease ID of the host.
+  Status grant_block(BlockKey key, const LeaseTerms& terms);
   /// Fails unless the transition is one of leased -> fencing -> quarantined, or to free. A block
-  /// that becomes free needs probation if it was revoked, or if `needs_probation` is set.
-  Status change_block_state(BlockKey key, BlockState state, bool needs_probation);
+  /// that becomes free needs a `probation` of that length, or none.
+  Status change_block_state(BlockKey key, BlockState state, std::optional<Duration> probation);
   /// Makes every block fencing, with no holder. Addresses that are added later need probation.
   void revoke_all_blocks();
 
@@ -133,16 +160,19 @@ class LeaseMap {
 
   Status create_free_blocks(Ipv4Address address, GatewayId gateway_id, std::uint32_t block_size);
   std::optional<BlockPosition> find_position(BlockKey key);
-  void add_to_totals(BlockKey key, const Block& block);
-  void remove_from_totals(BlockKey key, const Block& block);
-  Status occupy_block(BlockKey key, const Block& block);
+  void add_to_totals(const BlockPosition& position);
+  void remove_from_totals(const BlockPosition& position);
+  void set_block_state(const BlockPosition& position, BlockState state);
+  Status occupy_block(BlockKey key, const LeaseTerms& terms, BlockState state);
   void update_host_index(const Block& block, BlockState state);
+  void export_owners(std::span<const HostBlock> blocks, proto::HostBlocksSnapshot& output) const;
   Status import_address(const proto::AddressSnapshot& snapshot);
   Status import_host_blocks(const proto::HostBlocksSnapshot& snapshot, std::uint64_t next_lease_id);
 
   AddressMap addresses_;
   ProbationSet probations_;
   boost::unordered_flat_map<HostId, std::vector<HostBlock>> host_blocks_;
+  boost::unordered_flat_map<LeaseId, LeaseOwners> slice_owners_;
   /// Has no zero counts.
   std::map<Ipv4Address, std::uint32_t> revoked_counts_;
   std::size_t revoked_count_ = 0;

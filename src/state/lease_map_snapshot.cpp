@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "state/lease_map.h"
 
 namespace blocknat {
@@ -15,6 +17,9 @@ void export_host_blocks(HostId host_id, std::span<const HostBlock> blocks,
     output.set_lease_ids(index, blocks[index].lease_id.get_value());
     output.set_block_keys(index, blocks[index].key.to_integer());
     states[index] = static_cast<char>(blocks[index].state);
+    if (blocks[index].is_reissued) {
+      output.add_reissued_lease_ids(blocks[index].lease_id.get_value());
+    }
   }
 }
 
@@ -54,7 +59,11 @@ Status LeaseMap::import_address(const proto::AddressSnapshot& snapshot) {
       create_free_blocks(address, GatewayId(snapshot.gateway_id()), snapshot.block_size()));
   update_delays(address, std::chrono::milliseconds(snapshot.quarantine_ms()),
                 snapshot.reuse_delay_ms() * 1ms);
-  const AddressBlocks& blocks = addresses_.at(address);
+  AddressBlocks& blocks = addresses_.at(address);
+  blocks.has_moved_quarantine = snapshot.has_moved_quarantine();
+  if (!blocks.blocks.import_release_order(snapshot.release_order())) {
+    return make_error("snapshot has an invalid release_order for address {}", to_string(address));
+  }
   for (std::size_t index = 0; index < snapshot.unowned_states().size(); ++index) {
     const auto state = static_cast<BlockState>(snapshot.unowned_states()[index]);
     if (index >= blocks.blocks.size() || state == BlockState::Leased ||
@@ -62,7 +71,7 @@ Status LeaseMap::import_address(const proto::AddressSnapshot& snapshot) {
       return make_error("snapshot has invalid unowned_states for address {}", to_string(address));
     }
     if (state != BlockState::Free) {
-      BLOCKNAT_RETURN_IF_ERROR(occupy_block(blocks.get_key(index), {.state = state}));
+      BLOCKNAT_RETURN_IF_ERROR(occupy_block(blocks.get_key(index), {}, state));
     }
   }
   return {};
@@ -72,7 +81,10 @@ Status LeaseMap::import_host_blocks(const proto::HostBlocksSnapshot& snapshot,
                                     std::uint64_t next_lease_id) {
   const HostId host_id(snapshot.host_id());
   const int block_count = snapshot.lease_ids_size();
+  const std::string& owner_counts = snapshot.owner_counts();
+  std::span<const std::uint64_t> vm_ids = to_span(snapshot.vm_ids());
   if (snapshot.block_keys_size() != block_count || std::ssize(snapshot.states()) != block_count ||
+      (!owner_counts.empty() && std::ssize(owner_counts) != block_count) ||
       host_blocks_.contains(host_id)) {
     return make_error("snapshot has inconsistent arrays for host_id={}", snapshot.host_id());
   }
@@ -87,17 +99,37 @@ Status LeaseMap::import_host_blocks(const proto::HostBlocksSnapshot& snapshot,
     const auto state = static_cast<BlockState>(snapshot.states()[index]);
     const bool is_lease_valid =
         host_id.is_valid() && previous_lease_id < lease_id && lease_id < next_lease_id;
-    if (!is_lease_valid || state == BlockState::Free || state > BlockState::Quarantined) {
+    const std::optional<LeaseOwners> owners = take_owners(
+        vm_ids, owner_counts.empty() ? 0 : static_cast<std::uint8_t>(owner_counts[index]));
+    if (!is_lease_valid || !owners || state == BlockState::Free ||
+        state > BlockState::Quarantined) {
       return make_error("snapshot has an invalid lease or state for block {}:{}",
                         to_string(key.address), key.first_port);
     }
-    BLOCKNAT_RETURN_IF_ERROR(occupy_block(key, {LeaseId(lease_id), host_id, state}));
+    const bool is_reissued = std::ranges::binary_search(snapshot.reissued_lease_ids(), lease_id);
+    BLOCKNAT_RETURN_IF_ERROR(
+        occupy_block(key, {LeaseId(lease_id), host_id, *owners, is_reissued}, state));
     previous_lease_id = lease_id;
   }
   return {};
 }
 
-void LeaseMap::export_snapshot(proto::Snapshot& snapshot) const {
+void LeaseMap::export_owners(std::span<const HostBlock> blocks,
+                             proto::HostBlocksSnapshot& output) const {
+  std::string owner_counts;
+  output.mutable_vm_ids()->Reserve(static_cast<int>(blocks.size()));
+  for (const HostBlock& block : blocks) {
+    const LeaseOwners owners = get_owners(block);
+    owner_counts.push_back(static_cast<char>(owners.size()));
+    append_owners(owners, *output.mutable_vm_ids());
+  }
+  if (!output.vm_ids().empty()) {
+    output.set_owner_counts(std::move(owner_counts));
+  }
+}
+
+void LeaseMap::export_snapshot(proto::Snapshot& snapshot, bool includes_owners,
+                               bool includes_release_order) const {
   snapshot.set_lease_digest(digest_);
   probations_.export_snapshot(snapshot);
   for (const auto& [address, blocks] : addresses_) {
@@ -107,12 +139,20 @@ void LeaseMap::export_snapshot(proto::Snapshot& snapshot) const {
     output.set_block_size(blocks.block_size);
     output.set_quarantine_ms(to_milliseconds(blocks.quarantine));
     output.set_reuse_delay_ms(to_milliseconds(blocks.reuse_delay));
-    if (unowned_count_ != 0) {
+    output.set_has_moved_quarantine(blocks.has_moved_quarantine);
+    if (unowned_count_ != 0 || (blocks.has_moved_quarantine && revoked_counts_.contains(address))) {
       output.set_unowned_states(encode_unowned_states(blocks));
+    }
+    if (includes_release_order) {
+      output.set_release_order(blocks.blocks.export_release_order());
     }
   }
   for (const auto& [host_id, blocks] : host_blocks_) {
-    export_host_blocks(host_id, blocks, *snapshot.add_host_blocks());
+    proto::HostBlocksSnapshot& output = *snapshot.add_host_blocks();
+    export_host_blocks(host_id, blocks, output);
+    if (includes_owners) {
+      export_owners(blocks, output);
+    }
   }
 }
 

@@ -20,6 +20,15 @@ std::string to_string(const Revision& revision) {
   return fmt::format("{}.{}", revision.epoch, revision.sequence);
 }
 
+Status check_format_version(const proto::Snapshot& snapshot) {
+  if (snapshot.format_version() < kLogFormatVersion ||
+      snapshot.format_version() > kOwnersFormatVersion) {
+    return make_error("snapshot has format_version={}, expected {} to {}",
+                      snapshot.format_version(), kLogFormatVersion, kOwnersFormatVersion);
+  }
+  return {};
+}
+
 std::uint64_t compute_entry_hash(std::string_view encoded_entry) {
   return hash_bytes(encoded_entry);
 }

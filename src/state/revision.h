@@ -12,6 +12,12 @@ namespace blocknat {
 
 /// The version of the LogEntry and Snapshot encodings.
 inline constexpr std::uint32_t kLogFormatVersion = 1;
+/// The version of a controller's Snapshot once leases have owners. A 0.1.0 controller, which would
+/// discard them, refuses it. A border has no use for owners, so its input keeps version 1.
+inline constexpr std::uint32_t kOwnersFormatVersion = 2;
+
+/// Fails unless this release can read `snapshot`.
+Status check_format_version(const proto::Snapshot& snapshot);
 
 /// Identifies a log entry and the history before it. The empty log has the default value.
 struct Revision {

@@ -35,7 +35,7 @@ TEST_F(RevocationTest, RevokesSilentHostAndFreesAfterQuarantine) {
   run_for(kHostTimeout - 100ms);
   EXPECT_EQ(get_leases().get_leased_count(), 8);
   ASSERT_TRUE(run_until([&] { return get_quarantined_count() == 2; }, 1s));
-  run_for(kQuarantine - 100ms);
+  run_for(kReuseDelay - 100ms);
   EXPECT_EQ(get_quarantined_count(), 2);
   run_for(300ms);
   EXPECT_EQ(get_quarantined_count(), 0);
@@ -90,9 +90,9 @@ TEST_F(RevocationTest, MembershipChangeRestartsHostTimeout) {
 
 TEST_F(RevocationTest, NewLeaderRestartsQuarantine) {
   restart_agent(1, /*proves_predecessor_dead=*/true);
-  run_for(kQuarantine - 1s);
+  run_for(kReuseDelay - 1s);
   kill_controller(get_leader_index());
-  run_for(kQuarantine);
+  run_for(kReuseDelay);
   EXPECT_EQ(get_quarantined_count(), 2);
   run_for(2s);
   EXPECT_EQ(get_quarantined_count(), 0);
@@ -209,11 +209,11 @@ TEST_F(RevocationTest, RevokesHolderThatDoesNotAcknowledgeWithdrawal) {
   move_shop_address_to_bank();
   run_for(kHostTimeout + 1s);
   EXPECT_EQ(get_quarantined_count(), 2);
-  agents[0].release_all_leases();
-  run_for(kQuarantine - 2s);
   EXPECT_EQ(get_shop_address_owner(), GatewayId(1));
-  run_for(2s);
+  agents[0].release_all_leases();
+  run_for(300ms);
   EXPECT_EQ(get_shop_address_owner(), GatewayId(2));
+  EXPECT_EQ(get_quarantined_count(), 2);
 }
 
 TEST_F(RevocationTest, RedeclaredBorderReplacesItsOldMembership) {

@@ -315,6 +315,12 @@ void TestRegion::send_agent_report(TestAgent& agent) {
     agent.report.set_report_sequence(agent.report.report_sequence() + 1);
     agent.view.fill_report(agent.report);
     *agent.report.mutable_node_version() = make_version(*this, agent.name);
+    for (proto::BlockDemand& demand : *agent.report.mutable_demands()) {
+      const auto& vms = agent.view.get_config().vms();
+      if (demand.vm_id() == 0 && !vms.empty() && !old_nodes.contains(agent.name)) {
+        demand.set_vm_id(vms[0].attachment_id());
+      }
+    }
     node->core.handle_agent_report(agent.session_id, agent.name, agent.report, current_time_);
   }
 }

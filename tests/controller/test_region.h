@@ -15,6 +15,8 @@ namespace blocknat::controller {
 inline constexpr Ipv4Address kShopAddress(203, 0, 113, 1);
 inline constexpr Ipv4Address kBankAddress(203, 0, 113, 2);
 inline constexpr Duration kHostTimeout = 10s;
+inline constexpr Duration kReuseDelay = 3s;
+/// The UDP timeout plus kReuseDelay. A block with a holder stays quarantined only for the latter.
 inline constexpr Duration kQuarantine = 8s;
 
 /// The log that all controllers of a TestRegion share.
@@ -45,6 +47,7 @@ struct TestAgent {
   proto::AgentUpdate last_update;
   int full_update_count = 0;
 
+  /// The demand is for the host's first VM, unless the agent is in TestRegion::old_nodes.
   void request_blocks(std::uint32_t gateway_id, std::uint32_t block_count);
   void release_all_leases();
   std::size_t count_probations() const;

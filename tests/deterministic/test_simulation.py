@@ -24,7 +24,7 @@ MUTATIONS = {
     "reuse_delay": ("misdelivered|early_reuse", [
         ("src/agent/vm_reconciler.cpp", r"gateway\.reuse_delay_ms\(\)", "0")]),
     "quarantine": ("early_grant", [
-        ("src/controller/fencing/revoker.cpp", r" \+ blocks->quarantine", "")]),
+        ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
         ("src/agent/nat/translator_leases.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
     "head_compare": ("lost_commit|history_loss_alert|double_issued", [

@@ -71,8 +71,9 @@ class HistoryTest : public testing::TestWithParam<std::size_t> {
     commit_record(record, unix_ms);
   }
 
-  void grant_block(std::uint32_t host_id, std::int64_t unix_ms) {
+  void grant_block(std::uint32_t host_id, std::int64_t unix_ms, const LeaseOwners& owners = {}) {
     proto::LogRecord record;
+    append_owners(owners, *record.mutable_grant()->mutable_vm_ids());
     record.mutable_grant()->set_host_id(host_id);
     record.mutable_grant()->add_block_keys(kBlock.to_integer());
     commit_record(record, unix_ms);
@@ -117,6 +118,25 @@ class HistoryTest : public testing::TestWithParam<std::size_t> {
 };
 
 INSTANTIATE_TEST_SUITE_P(SegmentSizes, HistoryTest, testing::Values(1, 1 << 20));
+
+TEST_P(HistoryTest, NamesOnlyTheOwnerOfABlockOrOfItsSlice) {
+  commit_manifest(
+      "{vms: [{name: vm-2, gateway: shop, host: host-0, address: 10.0.9.5, interface: vnet2}]}",
+      50);
+  const auto get_vm_id = [&](const char* name) {
+    return VmId(state.get_resources().get_vms().find_by_name(name)->attachment_id());
+  };
+  grant_block(1, 100, {get_vm_id("vm-2")});
+  free_block(200);
+  LeaseOwners slice_owners(kMaxSliceCount, get_vm_id("vm-2"));
+  slice_owners[(kEndpoint.port - kBlock.first_port) / 8] = get_vm_id("vm-0");
+  grant_block(1, 300, slice_owners);
+  commit_manifest("{delete: [{kind: vm, name: vm-0}]}", 400);
+
+  EXPECT_THAT(look_up_port(150), ElementsAre("acme/host-0/vm-2"));
+  EXPECT_THAT(look_up_port(350), ElementsAre("acme/host-0/vm-0"));
+  EXPECT_THAT(look_up_port(450), ElementsAre("vm-0 until 400"));
+}
 
 TEST_P(HistoryTest, NamesEachHolderAndItsDeletedVms) {
   grant_block(1, 100);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "state/features.h"
 #include "state/log_follower.h"
 
 namespace blocknat {
@@ -65,9 +66,10 @@ class ClusterStateTest : public testing::Test {
   }
 
   void reload_snapshot() {
-    state_ =
-        ClusterState::decode_snapshot(state_.encode_snapshot(StateScope::Full), StateScope::Full)
-            .value();
+    state_ = ClusterState::decode_snapshot(
+                 state_.encode_snapshot(StateScope::Full, /*includes_release_order=*/true),
+                 StateScope::Full)
+                 .value();
   }
 
   ClusterState state_;
@@ -211,6 +213,65 @@ TEST_F(ClusterStateTest, SnapshotsAndReplayAgreeOnRandomHistory) {
   EXPECT_EQ(replayed.get_digest(), state_.get_leases().get_digest());
   EXPECT_EQ(replayed.list_revoked_blocks(), state_.get_leases().list_revoked_blocks());
   EXPECT_EQ(replayed.get_fencing_count(), state_.get_leases().get_fencing_count());
+}
+
+TEST_F(ClusterStateTest, SnapshotKeepsOwnersAndOnlyThatOfAControllerHasTheNewVersion) {
+  proto::LogRecord takeover;
+  takeover.mutable_takeover()->set_enabled_features(to_mask(Feature::VmLeases));
+  commit_record(takeover);
+  const std::vector<LeaseOwners> expected_owners{{VmId(7)}, {}, {VmId(8), VmId()}, {VmId(9)}};
+  for (std::size_t index = 0; index < expected_owners.size(); ++index) {
+    proto::LogRecord record = make_grant(1, make_key(index));
+    append_owners(expected_owners[index], *record.mutable_grant()->mutable_vm_ids());
+    commit_record(record);
+  }
+  reload_snapshot();
+  const LeaseMap& leases = state_.get_leases();
+  for (std::size_t index = 0; index < expected_owners.size(); ++index) {
+    EXPECT_EQ(leases.get_owners(*leases.find_block(make_key(index))), expected_owners[index]);
+  }
+  proto::Snapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(state_.encode_snapshot(StateScope::Border)));
+  EXPECT_EQ(snapshot.format_version(), 1);
+  ASSERT_TRUE(snapshot.ParseFromString(state_.encode_snapshot(StateScope::Full)));
+  EXPECT_EQ(snapshot.format_version(), 2);
+  snapshot.mutable_host_blocks(0)->mutable_vm_ids()->RemoveLast();
+  EXPECT_FALSE(ClusterState::decode_snapshot(snapshot.SerializeAsString(), StateScope::Full));
+}
+
+TEST_F(ClusterStateTest, ReissuesOnlyAQuarantinedBlockToItsOwner) {
+  proto::LogRecord record = make_grant(1, make_key(0));
+  record.mutable_grant()->add_vm_ids(7);
+  commit_record(record);
+  record.mutable_grant()->set_reissued(true);
+  EXPECT_FALSE(state_.apply_record(record, nullptr));
+  commit_record(make_registration(1, true));
+  record.mutable_grant()->set_vm_ids(0, 8);
+  EXPECT_FALSE(state_.apply_record(record, nullptr));
+  record.mutable_grant()->set_vm_ids(0, 7);
+  commit_record(record);
+  reload_snapshot();
+  ASSERT_EQ(state_.get_leases().get_host_blocks(HostId(1)).size(), 1);
+  EXPECT_TRUE(state_.get_leases().get_host_blocks(HostId(1)).front().is_reissued);
+}
+
+TEST(BlockArrayTest, KeepsTheReleaseOrderThroughOverflowAndExport) {
+  Random random(1);
+  BlockArray blocks(8);
+  std::vector<std::size_t> expected_order;
+  for (int step = 0; step < 70'000; ++step) {
+    const std::size_t index = random.draw_below(step < 100 ? 8 : 5);
+    blocks.occupy_block(index, {.state = BlockState::Leased});
+    blocks.set_state(index, BlockState::Free);
+    std::erase(expected_order, index);
+    expected_order.push_back(index);
+  }
+  BlockArray copy(8);
+  ASSERT_TRUE(copy.import_release_order(blocks.export_release_order()));
+  std::vector<std::size_t> order{0, 1, 2, 3, 4, 5, 6, 7};
+  std::ranges::sort(order, {}, [&](std::size_t index) { return copy.get_release_order(index); });
+  EXPECT_EQ(order, expected_order);
+  EXPECT_FALSE(BlockArray(1).import_release_order("\xff\xff"));
 }
 
 TEST_F(ClusterStateTest, RejectsSnapshotWhoseLeasesDoNotMatchItsDigest) {

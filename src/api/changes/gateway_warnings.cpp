@@ -5,7 +5,7 @@
 
 #include "api/status/routing_summary.h"
 #include "api/status/service_alerts.h"
-#include "controller/allocation/sharing_policy.h"
+#include "controller/allocation/floor_plan.h"
 
 namespace blocknat::api {
 namespace {
@@ -56,7 +56,8 @@ void append_floor_warning(const ProjectedGateway& projected, json::array& warnin
   for (const auto& [host_uid, vm_count] : projected.vm_counts_by_host) {
     vm_counts.push_back(vm_count);
   }
-  const std::uint32_t floor_ports = controller::compute_floor_ports(gateway, vm_counts);
+  const controller::FloorPlan plan = controller::plan_floors(gateway, vm_counts);
+  const std::uint32_t floor_ports = plan.ports_per_vm;
   if (gateway.addresses().empty()) {
     warnings.emplace_back(fmt::format(
         "gateway {} has no addresses: every connection of its VMs is refused", gateway.name()));
@@ -64,11 +65,12 @@ void append_floor_warning(const ProjectedGateway& projected, json::array& warnin
     warnings.emplace_back(fmt::format(
         "gateway {} has only draining addresses: every new connection of its VMs is refused",
         gateway.name()));
-  } else if (vm_counts.size() > controller::count_declared_blocks(gateway)) {
+  } else if (plan.is_oversubscribed) {
     warnings.emplace_back(
-        fmt::format("gateway {} is oversubscribed: its VMs run on {} hosts, more than it has "
+        fmt::format("gateway {} is oversubscribed: {} VMs on {} hosts need more than its {} "
                     "blocks; the floor in force is {} ports per VM",
-                    gateway.name(), vm_counts.size(), floor_ports));
+                    gateway.name(), std::reduce(vm_counts.begin(), vm_counts.end()),
+                    vm_counts.size(), controller::count_declared_blocks(gateway), floor_ports));
   } else if (floor_ports < gateway.min_ports_per_vm()) {
     warnings.emplace_back(
         fmt::format("gateway {}: min_ports_per_vm={} for {} VMs does not fit its addresses; the "

@@ -77,11 +77,11 @@ std::vector<proto::LogRecord> AddressReconciler::plan_inactive_addresses(
   std::map<Ipv4Address, Withdrawal> withdrawals;
   for (const auto& [address, use] : state.get_inactive_addresses()) {
     const AddressBlocks& blocks = *state.get_leases().find_address(address);
+    const proto::Gateway* next_gateway = resources.find_address_gateway(address.get_value());
     if (use == AddressUse::Draining) {
       draining_gateways.insert(blocks.gateway_id);
-    } else if (blocks.free_count == blocks.blocks.size()) {
-      records.push_back(make_assignment(address.get_value(),
-                                        resources.find_address_gateway(address.get_value())));
+    } else if (state.can_reassign_address(blocks, /*is_removal=*/next_gateway == nullptr)) {
+      records.push_back(make_assignment(address.get_value(), next_gateway));
     } else {
       const Withdrawal new_withdrawal{state.get_revision(), current_time};
       const auto entry = withdrawals_.try_emplace(address, new_withdrawal).first;

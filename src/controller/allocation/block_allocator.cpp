@@ -1,7 +1,10 @@
 #include "controller/allocation/block_allocator.h"
 
 #include <algorithm>
-#include <utility>
+
+#include "controller/allocation/block_selector.h"
+#include "controller/allocation/slice_planner.h"
+#include "state/features.h"
 
 namespace blocknat::controller {
 namespace {
@@ -10,36 +13,18 @@ namespace {
 /// grant carries up to this many of them, as spare blocks, for each block that was requested.
 constexpr std::uint32_t kProbationBlocksPerRequestedBlock = 4;
 
+std::uint32_t get_requested_count(const proto::BlockDemand& demand) {
+  return std::max({demand.desired_blocks(), demand.required_blocks(), demand.light_blocks()});
+}
+
 std::uint32_t count_allowed_blocks(SharingContext context, const proto::BlockDemand& demand,
                                    std::uint32_t max_count) {
   std::uint32_t block_count = 0;
   while (block_count < max_count && should_grant_block(context, demand)) {
-    count_blocks(context.pool, context.share, BlockState::Leased, 1);
+    context.add_leased_block();
     ++block_count;
   }
   return block_count;
-}
-
-Ipv4Address find_latest_address(const LeaseMap& leases, HostId host_id, GatewayId gateway_id) {
-  const std::span<const HostBlock> blocks = leases.get_host_blocks(host_id);
-  const auto latest = std::find_if(blocks.rbegin(), blocks.rend(), [&](const HostBlock& block) {
-    return block.gateway_id == gateway_id;
-  });
-  return latest != blocks.rend() ? latest->key.address : Ipv4Address();
-}
-
-/// Orders the pool's addresses: `preferred_address`, then by decreasing free count.
-std::vector<const AddressBlocks*> rank_addresses(const LeaseMap& leases, const Pool& pool,
-                                                 Ipv4Address preferred_address) {
-  std::vector<const AddressBlocks*> addresses;
-  addresses.reserve(pool.addresses.size());
-  for (const Ipv4Address address : pool.addresses) {
-    addresses.push_back(leases.find_address(address));
-  }
-  std::ranges::sort(addresses, std::greater{}, [&](const AddressBlocks* blocks) {
-    return std::tuple(blocks->address == preferred_address, blocks->free_count, blocks->address);
-  });
-  return addresses;
 }
 
 /// Returns how many of `blocks` a grant may carry beyond the `block_count` that were requested.
@@ -51,94 +36,170 @@ std::uint32_t count_spare_probation_blocks(const SharingContext& context,
   }
   proto::BlockDemand demand;
   demand.set_desired_blocks(
-      context.share.leased_blocks + block_count +
+      context.count_leases() + block_count +
       std::min(blocks.probation_count, kProbationBlocksPerRequestedBlock * block_count));
   return std::max(block_count, count_allowed_blocks(context, demand, max_count)) - block_count;
 }
 
-/// Adds free blocks to a grant. Each method stops when the grant has `total_count` blocks.
-class BlockSelector {
- public:
-  BlockSelector(const LeaseMap& leases, const AddressBlocks& blocks, Random& random)
-      : leases_(leases),
-        blocks_(blocks),
-        ready_{.index = random.draw_below(blocks.blocks.size()),
-               .remaining_count = blocks.free_count - blocks.probation_count},
-        probation_{.index = ready_.index,
-                   .remaining_count = blocks.probation_count,
-                   .needs_probation = true} {}
-
-  void add_ready_blocks(std::uint32_t total_count, proto::Grant& grant) {
-    add_blocks(ready_, total_count, grant);
-  }
-  void add_probation_blocks(std::uint32_t total_count, proto::Grant& grant) {
-    add_blocks(probation_, total_count, grant);
-  }
-
- private:
-  struct Cursor {
-    std::size_t index = 0;
-    std::uint32_t remaining_count = 0;
-    bool needs_probation = false;
-  };
-
-  void add_blocks(Cursor& cursor, std::uint32_t total_count, proto::Grant& grant) const {
-    while (cursor.remaining_count > 0 && std::cmp_less(grant.block_keys_size(), total_count)) {
-      const BlockKey key = blocks_.get_key(cursor.index);
-      if (blocks_.blocks[cursor.index].state == BlockState::Free &&
-          leases_.needs_probation(key, blocks_.block_size) == cursor.needs_probation) {
-        grant.add_block_keys(key.to_integer());
-        --cursor.remaining_count;
-      }
-      cursor.index = cursor.index + 1 == blocks_.blocks.size() ? 0 : cursor.index + 1;
-    }
-  }
-
-  const LeaseMap& leases_;
-  const AddressBlocks& blocks_;
-  Cursor ready_;
-  Cursor probation_;
-};
-
 }  // namespace
 
-proto::Grant plan_grant(const LeaseMap& leases, const Pool& pool, HostId host_id,
-                        const proto::BlockDemand& demand, std::uint32_t max_count, Random& random) {
+BlockAllocator::BlockAllocator(const ClusterState& state, const Pool& pool, HostId host_id,
+                               VmId vm_id)
+    : state_(state), pool_(pool), host_id_(host_id), vm_id_(vm_id) {
+  if (!state.get_history_loss() &&
+      (!vm_id.is_valid() || has_feature(state.get_enabled_features(), Feature::VmLeases))) {
+    context_ = pool.find_context(host_id, vm_id);
+  }
+}
+
+bool BlockAllocator::can_grant_toward(const proto::BlockDemand& demand) const {
+  if (!context_ || context_->count_leases() >= get_requested_count(demand)) {
+    return false;
+  }
+  return (needs_slice() ? can_grant_slice() : should_grant_block(*context_, demand)) ||
+         !list_reissuable_blocks().empty();
+}
+
+bool BlockAllocator::can_grant_required_block() const {
+  return context_ &&
+         ((needs_slice() ? can_grant_slice() : controller::can_grant_required_block(*context_)) ||
+          !list_reissuable_blocks().empty());
+}
+
+std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
+  return context_ ? controller::find_block_limit(*context_) : std::nullopt;
+}
+
+proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::uint32_t max_count,
+                                        Random& random) const {
   proto::Grant grant;
-  const SharingContext context = pool.get_context(host_id);
-  const std::uint32_t block_count = count_allowed_blocks(context, demand, max_count);
-  if (block_count == 0) {
+  if (max_count == 0 || !can_grant_toward(demand)) {
     return grant;
   }
-  grant.set_host_id(host_id.get_value());
-  const std::vector<const AddressBlocks*> addresses = rank_addresses(
-      leases, pool, find_latest_address(leases, host_id, GatewayId(demand.gateway_id())));
+  grant.set_host_id(host_id_.get_value());
+  if (const auto blocks = list_reissuable_blocks(); !blocks.empty()) {
+    grant.set_reissued(true);
+    append_owners(state_.get_leases().get_owners(*blocks.front()), *grant.mutable_vm_ids());
+    for (const HostBlock* block :
+         std::span(blocks).first(std::min<std::size_t>(max_count, blocks.size()))) {
+      grant.add_block_keys(block->key.to_integer());
+    }
+  } else if (needs_slice()) {
+    append_owners(select_slice_owners(state_, pool_, GatewayId(demand.gateway_id()), vm_id_),
+                  *grant.mutable_vm_ids());
+    select_free_blocks({}, /*block_count=*/1, /*max_count=*/1, random, grant);
+  } else {
+    if (vm_id_.is_valid()) {
+      grant.add_vm_ids(vm_id_.get_value());
+    }
+    select_free_blocks(demand, count_allowed_blocks(*context_, demand, max_count), max_count,
+                       random, grant);
+  }
+  return grant;
+}
+
+bool BlockAllocator::needs_slice() const {
+  return vm_id_.is_valid() && context_->count_leases() == 0 &&
+         pool_.get_hosts().at(host_id_).slice_count > 1;
+}
+
+bool BlockAllocator::can_grant_slice() const {
+  // A VM without a lease is light, whatever its host holds.
+  const PoolStatus& status = pool_.get_status();
+  return status.free_blocks != 0 &&
+         (pool_.get_hosts().at(host_id_).blocks.get_reserved_blocks() != 0 ||
+          compute_light_excess(status) != 0);
+}
+
+bool BlockAllocator::is_own_block(const HostBlock& block) const {
+  if (!vm_id_.is_valid() || block.vm_id.is_valid()) {
+    return block.vm_id == vm_id_ && pool_.contains_address(block.key.address);
+  }
+  return std::ranges::count(state_.get_leases().get_owners(block), vm_id_) != 0 &&
+         pool_.contains_address(block.key.address);
+}
+
+std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
+  std::vector<const HostBlock*> reissuable_blocks;
+  const LeaseMap& leases = state_.get_leases();
+  const std::uint32_t floor_count = std::max(context_->share.floor_blocks, 1U);
+  // A fresh block is better while there are enough: no server has a stale connection on its ports.
+  if (!vm_id_.is_valid() || context_->count_leases() >= floor_count ||
+      context_->pool.revoked_blocks == 0 ||
+      !has_feature(state_.get_enabled_features(), Feature::EarlyReclaim) ||
+      (get_pool_pressure(context_->pool) == PoolPressure::None &&
+       !has_only_probation_blocks(leases, pool_))) {
+    return reissuable_blocks;
+  }
+  const std::span<const HostBlock> blocks = leases.get_host_blocks(host_id_);
+  for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
+    if (block->state == BlockState::Quarantined && is_own_block(*block)) {
+      reissuable_blocks.push_back(&*block);
+    }
+  }
+  // Blocks without a probation go first, and of those the newest.
+  std::ranges::sort(reissuable_blocks, std::greater{}, [&](const HostBlock* block) {
+    return std::pair(!leases.needs_probation(block->key, block->block_size), block->lease_id);
+  });
+  // The blocks of one grant have the same owners.
+  const auto is_sliced = [](const HostBlock* block) { return !block->vm_id.is_valid(); };
+  if (!reissuable_blocks.empty() && is_sliced(reissuable_blocks.front())) {
+    return {reissuable_blocks.front()};
+  }
+  std::erase_if(reissuable_blocks, is_sliced);
+  reissuable_blocks.resize(
+      std::min<std::size_t>(reissuable_blocks.size(), floor_count - context_->count_leases()));
+  return reissuable_blocks;
+}
+
+std::vector<const AddressBlocks*> BlockAllocator::rank_addresses() const {
+  const LeaseMap& leases = state_.get_leases();
+  std::vector<const AddressBlocks*> addresses;
+  addresses.reserve(pool_.get_addresses().size());
+  for (const Ipv4Address address : pool_.get_addresses()) {
+    addresses.push_back(leases.find_address(address));
+  }
+  const std::span<const HostBlock> host_blocks = leases.get_host_blocks(host_id_);
+  const auto latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(),
+                                   [this](const HostBlock& block) { return is_own_block(block); });
+  const Ipv4Address preferred_address =
+      latest != host_blocks.rend() ? latest->key.address : Ipv4Address();
+  std::ranges::sort(addresses, std::greater{}, [&](const AddressBlocks* blocks) {
+    return std::tuple(blocks->address == preferred_address, blocks->free_count, blocks->address);
+  });
+  return addresses;
+}
+
+void BlockAllocator::select_free_blocks(const proto::BlockDemand& demand, std::uint32_t block_count,
+                                        std::uint32_t max_count, Random& random,
+                                        proto::Grant& grant) const {
+  const std::vector<const AddressBlocks*> addresses = rank_addresses();
   std::vector<BlockSelector> selectors;
   selectors.reserve(addresses.size());
   // Floors, UDP and ICMP need blocks that are ready for every protocol.
-  const HostShare& share = context.share;
+  const Share& share = context_->share;
   const std::uint32_t floor_count =
       share.floor_blocks - std::min(share.floor_blocks, share.leased_blocks);
   const std::uint32_t ready_count =
       demand.tcp_only() ? std::min(floor_count, block_count) : block_count;
   for (const AddressBlocks* blocks : addresses) {
-    selectors.emplace_back(leases, *blocks, random).add_ready_blocks(ready_count, grant);
+    selectors.emplace_back(state_.get_leases(), *blocks, random)
+        .add_ready_blocks(ready_count, grant);
   }
   if (ready_count == block_count) {
     const std::uint32_t spare_count =
-        count_spare_probation_blocks(context, *addresses.front(), block_count, max_count);
+        count_spare_probation_blocks(*context_, *addresses.front(), block_count, max_count);
     selectors.front().add_probation_blocks(block_count + spare_count, grant);
   }
   for (BlockSelector& selector : selectors) {
     selector.add_probation_blocks(block_count, grant);
     selector.add_ready_blocks(block_count, grant);
   }
-  return grant;
 }
 
 bool has_only_probation_blocks(const LeaseMap& leases, const Pool& pool) {
-  return pool.status.free_blocks != 0 &&
-         std::ranges::all_of(pool.addresses, [&](Ipv4Address address) {
+  return pool.get_status().free_blocks != 0 &&
+         std::ranges::all_of(pool.get_addresses(), [&](Ipv4Address address) {
            const AddressBlocks& blocks = *leases.find_address(address);
            return blocks.free_count == blocks.probation_count;
          });

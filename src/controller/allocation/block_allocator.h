@@ -1,14 +1,51 @@
 #pragma once
 
+#include <optional>
+
 #include "base/random.h"
-#include "controller/allocation/pool_index.h"
+#include "controller/allocation/pool.h"
 
 namespace blocknat::controller {
 
-/// Selects the free blocks that the sharing policy allows toward `demand`, at most `max_count`.
-/// It prefers the address of the host's latest lease, so that a VM keeps one public address.
-proto::Grant plan_grant(const LeaseMap& leases, const Pool& pool, HostId host_id,
-                        const proto::BlockDemand& demand, std::uint32_t max_count, Random& random);
+/// Decides on the demands of one holder: a VM, or with an invalid `vm_id`, a 0.1.0 agent. It is
+/// valid until the state changes.
+class BlockAllocator {
+ public:
+  BlockAllocator(const ClusterState& state, const Pool& pool, HostId host_id, VmId vm_id);
+
+  /// Returns whether plan_grant would select a block.
+  bool can_grant_toward(const proto::BlockDemand& demand) const;
+  /// Returns whether the holder would get one more block that it requires.
+  bool can_grant_required_block() const;
+  /// Returns the number of leases to which the holder must drain, if it has more.
+  std::optional<std::uint32_t> find_block_limit() const;
+
+  /// Selects at most `max_count` blocks toward `demand`. A grant of a slice or of reissued blocks
+  /// has no others, so a further call may select more.
+  proto::Grant plan_grant(const proto::BlockDemand& demand, std::uint32_t max_count,
+                          Random& random) const;
+
+ private:
+  /// Returns whether the VM's first lease is missing, and must be a slice.
+  bool needs_slice() const;
+  bool can_grant_slice() const;
+  /// Returns the VM's own quarantined blocks that replace its floor, if the pool is short of
+  /// others.
+  std::vector<const HostBlock*> list_reissuable_blocks() const;
+  /// Orders the pool's addresses: that of the holder's latest lease, so that a VM keeps one public
+  /// address, and then by decreasing free count.
+  std::vector<const AddressBlocks*> rank_addresses() const;
+  void select_free_blocks(const proto::BlockDemand& demand, std::uint32_t block_count,
+                          std::uint32_t max_count, Random& random, proto::Grant& grant) const;
+  bool is_own_block(const HostBlock& block) const;
+
+  const ClusterState& state_;
+  const Pool& pool_;
+  HostId host_id_;
+  VmId vm_id_;
+  /// Empty if the holder may have no blocks of this pool.
+  std::optional<SharingContext> context_;
+};
 
 /// Returns true if `pool` has free blocks, and all of them need probation (S11).
 bool has_only_probation_blocks(const LeaseMap& leases, const Pool& pool);

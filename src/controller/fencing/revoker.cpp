@@ -107,9 +107,9 @@ void Revoker::stage_membership(proto::BorderMembership membership) {
 }
 
 void Revoker::start_quarantine(const LeaseReference& lease, MonotonicTime current_time) {
-  if (const AddressBlocks* blocks =
-          view_.get_state().get_leases().find_address(lease.key.address)) {
-    quarantined_blocks_.add_lease(lease, current_time + blocks->quarantine);
+  const ClusterState& state = view_.get_state();
+  if (state.get_leases().find_block(lease.key) != nullptr) {
+    quarantined_blocks_.add_lease(lease, current_time + state.get_quarantine_duration(lease.key));
   }
 }
 

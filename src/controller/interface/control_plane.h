@@ -55,14 +55,14 @@ struct PoolStatus {
   std::uint32_t leased_blocks = 0;
   /// Fencing or quarantined.
   std::uint32_t revoked_blocks = 0;
-  /// The sum of the hosts' floors.
+  /// The sum of the floors.
   std::uint32_t floor_blocks = 0;
-  /// The part of `floor_blocks` that the hosts do not hold yet.
+  /// The part of `floor_blocks` that is not leased or revoked.
   std::uint32_t reserved_blocks = 0;
   /// The floor in force, from the declared addresses.
   std::uint32_t floor_ports_per_vm = 0;
   std::uint32_t host_count = 0;
-  /// There are more hosts than blocks.
+  /// The blocks do not suffice for one slice per VM.
   bool is_oversubscribed = false;
 };
 

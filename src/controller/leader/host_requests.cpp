@@ -20,13 +20,18 @@ bool can_register(const Incarnation& incarnation, const proto::AgentReport& repo
          report.process_nonce() != incarnation.process_nonce && report.incarnation() == 0;
 }
 
-std::optional<BlockKey> find_released_block(const LeaseMap& leases, HostId host_id,
-                                            const proto::ReleasedLease& lease) {
-  const std::span<const HostBlock> blocks = leases.get_host_blocks(host_id);
-  const LeaseId lease_id(lease.lease_id());
-  const auto block = std::ranges::lower_bound(blocks, lease_id, {}, &HostBlock::lease_id);
-  return block != blocks.end() && block->lease_id == lease_id ? std::optional(block->key)
-                                                              : std::nullopt;
+/// Returns the block if `lease` names one that the host can release.
+const HostBlock* find_released_block(const LeaseMap& leases, HostId host_id,
+                                     const proto::ReleasedLease& lease) {
+  const HostBlock* block = leases.find_host_block(host_id, LeaseId(lease.lease_id()));
+  // The holder of a reissued block knows nothing of the flows before it: the quarantine must run.
+  return block != nullptr && (!block->is_reissued || block->state == BlockState::Leased) ? block
+                                                                                         : nullptr;
+}
+
+BlockAllocator make_allocator(const ClusterState& state, const Pool& pool, HostId host_id,
+                              const proto::BlockDemand& demand) {
+  return {state, pool, host_id, VmId(demand.vm_id())};
 }
 
 void plan_registration(EntryBuilder& builder, HostId host_id, const proto::AgentReport& report) {
@@ -47,30 +52,52 @@ std::size_t plan_releases(EntryBuilder& builder, HostId host_id, const proto::Ag
   proto::BlockList ready_blocks;
   proto::BlockList probation_blocks;
   probation_blocks.set_needs_probation(true);
+  proto::BlockList reissued_blocks;
   for (const proto::ReleasedLease& lease : report.released_leases()) {
     // Only the incarnation that held a lease knows that its holds have ended (S6).
-    const auto key = find_released_block(builder.get_state().get_leases(), host_id, lease);
-    if (key && lease.lease_id() > report.incarnation() && keys.insert(*key).second) {
-      (lease.needs_probation() ? probation_blocks : ready_blocks).add_block_keys(key->to_integer());
+    const HostBlock* block = find_released_block(builder.get_state().get_leases(), host_id, lease);
+    if (block != nullptr && lease.lease_id() > report.incarnation() &&
+        keys.insert(block->key).second) {
+      proto::BlockList& free_blocks = lease.needs_probation() ? probation_blocks : ready_blocks;
+      (block->is_reissued ? reissued_blocks : free_blocks).add_block_keys(block->key.to_integer());
     }
   }
   builder.stage_transition(std::move(ready_blocks), BlockState::Free);
   builder.stage_transition(std::move(probation_blocks), BlockState::Free);
+  // The holder has stopped, so these need no fence rounds.
+  builder.stage_transition(reissued_blocks, BlockState::Fencing);
+  builder.stage_transition(std::move(reissued_blocks), BlockState::Quarantined);
   return keys.size();
+}
+
+/// Returns the number of blocks that were granted.
+std::uint32_t plan_demand(EntryBuilder& builder, HostId host_id, const proto::BlockDemand& demand,
+                          std::uint32_t max_count, Random& random) {
+  std::uint32_t grant_count = 0;
+  for (bool may_have_more = true; may_have_more;) {
+    proto::LogRecord record;
+    const proto::Grant& grant = *record.mutable_grant() =
+        make_allocator(builder.get_state(), builder.get_pool(GatewayId(demand.gateway_id())),
+                       host_id, demand)
+            .plan_grant(demand, max_count - grant_count, random);
+    if (grant.block_keys().empty()) {
+      break;
+    }
+    may_have_more = grant.reissued() || grant.vm_ids_size() > 1;
+    grant_count += grant.block_keys_size();
+    builder.stage_record(std::move(record));
+  }
+  return grant_count;
 }
 
 std::size_t plan_grants(EntryBuilder& builder, HostId host_id, const proto::AgentReport& report,
                         Random& random) {
-  std::uint32_t grant_count = 0;
+  // No VM's burst uses up the limit of its neighbours.
+  const std::uint32_t max_count =
+      std::min(kMaxGrantsPerDemand, kMaxGrantsPerRequest / std::max(report.demands_size(), 1));
+  std::size_t grant_count = 0;
   for (const proto::BlockDemand& demand : report.demands()) {
-    proto::LogRecord record;
-    *record.mutable_grant() = plan_grant(
-        builder.get_state().get_leases(), builder.get_pool(GatewayId(demand.gateway_id())), host_id,
-        demand, std::min(kMaxGrantsPerDemand, kMaxGrantsPerRequest - grant_count), random);
-    if (!record.grant().block_keys().empty()) {
-      grant_count += record.grant().block_keys_size();
-      builder.stage_record(std::move(record));
-    }
+    grant_count += plan_demand(builder, host_id, demand, max_count, random);
   }
   return grant_count;
 }
@@ -93,7 +120,7 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
   } else if (is_from_incarnation(incarnation, report)) {
     for (const proto::ReleasedLease& lease : report.released_leases()) {
       if (extract.released_leases_size() < kMaxReleasesPerRequest &&
-          find_released_block(revealed_state.get_leases(), host_id, lease)) {
+          find_released_block(revealed_state.get_leases(), host_id, lease) != nullptr) {
         *extract.add_released_leases() = lease;
       }
     }
@@ -101,7 +128,7 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
       const Pool& pool = views.get_pool(GatewayId(demand.gateway_id()));
       if (extract.demands_size() < kMaxDemandsPerRequest &&
           (!extract.released_leases().empty() ||
-           should_grant_block(pool.get_context(host_id), demand))) {
+           make_allocator(revealed_state, pool, host_id, demand).can_grant_toward(demand))) {
         *extract.add_demands() = demand;
       }
     }
@@ -125,8 +152,7 @@ std::size_t plan_host_request(EntryBuilder& builder, const proto::HostRequest& r
   const proto::AgentReport& report = request.report();
   if (is_from_incarnation(state.get_incarnation(host_id), report)) {
     const std::size_t release_count = plan_releases(builder, host_id, report);
-    return release_count +
-           (state.get_history_loss() ? 0 : plan_grants(builder, host_id, report, random));
+    return release_count + plan_grants(builder, host_id, report, random);
   }
   if (state.get_resources().get_hosts().find_by_uid(request.host_id()) != nullptr) {
     plan_registration(builder, host_id, report);

@@ -25,9 +25,9 @@ void Checkpointer::write_checkpoint_if_due(const ClusterState& revealed_state) {
   change_count_ = 0;
   is_writing_ = true;
   const Revision& revision = revealed_state.get_revision();
-  store_.write_checkpoint(
-      ++last_request_id_, revision.epoch, revision.sequence,
-      std::make_shared<const std::string>(revealed_state.encode_snapshot(StateScope::Full)));
+  store_.write_checkpoint(++last_request_id_, revision.epoch, revision.sequence,
+                          std::make_shared<const std::string>(revealed_state.encode_snapshot(
+                              StateScope::Full, /*includes_release_order=*/true)));
 }
 
 void Checkpointer::handle_state_reloaded(const ClusterState& /*state*/) {

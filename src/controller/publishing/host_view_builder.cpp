@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/allocation/block_allocator.h"
+#include "controller/allocation/slice_planner.h"
 #include "state/features.h"
 #include "state/host_view.h"
 
@@ -24,13 +25,50 @@ void add_lease(const LeaseMap& leases, const HostBlock& block, proto::Lease::Sta
   lease.set_first_port(block.key.first_port);
   lease.set_port_count(block.block_size);
   lease.set_state(state);
+  append_owners(leases.get_owners(block), *lease.mutable_vm_ids());
   lease.set_needs_probation(leases.needs_probation(block.key, block.block_size));
   if (lease.needs_probation()) {
     lease.set_probation_ms(to_milliseconds(leases.get_probation_duration(block.key.address)));
   }
 }
 
+void append_hosts_above_floor(const Pool& pool, std::vector<HostId>& host_ids) {
+  for (const auto& [host_id, host] : pool.get_hosts()) {
+    if (host.blocks.leased_blocks > host.blocks.floor_blocks) {
+      host_ids.push_back(host_id);
+    }
+  }
+  for (const auto& [vm_id, vm] : pool.get_vms()) {
+    if (vm.blocks.leased_blocks > vm.blocks.floor_blocks) {
+      host_ids.push_back(vm.host_id);
+    }
+  }
+}
+
+proto::Lease::State get_lease_state(const ClusterState& state, const HostBlock& block) {
+  const AddressUse use = state.get_address_use(block.key.address);
+  if (block.state != BlockState::Leased || use == AddressUse::Withdrawn) {
+    return proto::Lease::WITHDRAWN;
+  }
+  return use == AddressUse::Draining ? proto::Lease::DRAINING : proto::Lease::ACTIVE;
+}
+
 }  // namespace
+
+void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) const {
+  const std::span<const HostBlock> blocks = state_.get_leases().get_host_blocks(host_id);
+  const LeaseId first_lease_id(state_.get_incarnation(host_id).number);
+  std::vector<SlicedLease> sliced_leases = list_sliced_leases(state_, host_id);
+  for (auto block = std::ranges::lower_bound(blocks, first_lease_id, {}, &HostBlock::lease_id);
+       block != blocks.end(); ++block) {
+    bool is_superseded = false;
+    if (!sliced_leases.empty() && sliced_leases.back().lease_id == block->lease_id) {
+      is_superseded = sliced_leases.back().current_owners.empty();
+      sliced_leases.pop_back();
+    }
+    visit(*block, is_superseded ? proto::Lease::DRAINING : get_lease_state(state_, *block));
+  }
+}
 
 bool HostViewBuilder::apply_changes(const StateChanges& changes,
                                     std::vector<HostId>& changed_hosts) {
@@ -64,21 +102,18 @@ bool HostViewBuilder::apply_changes(const StateChanges& changes,
 void HostViewBuilder::collect_pool_changes(std::vector<HostId>& changed_hosts) {
   for (const GatewayId gateway_id : changed_pools_) {
     const Pool& pool = get_pool(gateway_id);
-    if (pool.status.host_count == 0) {
+    if (pool.get_status().host_count == 0) {
       published_pools_.erase(gateway_id);
       continue;
     }
-    const PublishedPool current{pool.status.floor_ports_per_vm, get_pool_pressure(pool.status)};
+    const PublishedPool current{pool.get_status().floor_ports_per_vm,
+                                get_pool_pressure(pool.get_status())};
     const auto iterator = published_pools_.try_emplace(gateway_id, current).first;
     const PublishedPool previous = std::exchange(iterator->second, current);
     if (previous.floor_ports_per_vm != current.floor_ports_per_vm) {
       invalidate_gateway_hosts(gateway_id, changed_hosts);
     } else if (previous.pressure != current.pressure) {
-      for (const auto& [host_id, share] : pool.shares) {
-        if (share.leased_blocks > share.floor_blocks) {
-          changed_hosts.push_back(host_id);
-        }
-      }
+      append_hosts_above_floor(pool, changed_hosts);
     }
   }
   changed_pools_.clear();
@@ -87,7 +122,7 @@ void HostViewBuilder::collect_pool_changes(std::vector<HostId>& changed_hosts) {
 void HostViewBuilder::invalidate_gateway_hosts(GatewayId gateway_id,
                                                std::vector<HostId>& changed_hosts) {
   published_pools_.erase(gateway_id);
-  for (const auto& [host_id, share] : get_pool(gateway_id).shares) {
+  for (const auto& [host_id, share] : get_pool(gateway_id).get_hosts()) {
     summaries_.erase(host_id);
     changed_hosts.push_back(host_id);
   }
@@ -96,15 +131,15 @@ void HostViewBuilder::invalidate_gateway_hosts(GatewayId gateway_id,
 std::uint32_t HostViewBuilder::get_published_floor(GatewayId gateway_id) {
   auto iterator = published_pools_.find(gateway_id);
   if (iterator == published_pools_.end()) {
-    const PoolStatus& status = get_pool(gateway_id).status;
+    const PoolStatus& status = get_pool(gateway_id).get_status();
     const PublishedPool published{status.floor_ports_per_vm, get_pool_pressure(status)};
     iterator = published_pools_.emplace(gateway_id, published).first;
   }
   return iterator->second.floor_ports_per_vm;
 }
 
-bool HostViewBuilder::build_update(const proto::Host& host, AgentBaseline& baseline,
-                                   proto::AgentUpdate& update) {
+bool HostViewBuilder::build_update(const proto::Host& host, bool supports_vm_leases,
+                                   AgentBaseline& baseline, proto::AgentUpdate& update) {
   const HostId host_id(host.uid());
   const Incarnation incarnation = state_.get_incarnation(host_id);
   update.set_incarnation(incarnation.number);
@@ -116,15 +151,15 @@ bool HostViewBuilder::build_update(const proto::Host& host, AgentBaseline& basel
     build_config(host, *update.mutable_config());
   }
   add_leases(host_id, baseline, update);
-  add_pool_flags(host, update);
+  add_pool_flags(host, supports_vm_leases, update);
   return update.has_config() || update.base_lease_digest() != update.lease_digest();
 }
 
 std::uint64_t HostViewBuilder::compute_lease_digest(HostId host_id) const {
   std::uint64_t digest = kEmptyHostLeaseDigest;
-  for (const HostBlock& block : get_current_blocks(host_id)) {
-    digest ^= compute_host_lease_hash(block.lease_id, get_lease_state(block));
-  }
+  visit_leases(host_id, [&](const HostBlock& block, proto::Lease::State state) {
+    digest ^= compute_host_lease_hash(block.lease_id, state);
+  });
   return digest;
 }
 
@@ -146,12 +181,15 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
     const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
     digest = hash_version(digest, vm);
     gateway_ids.emplace(vm.gateway_uid());
+    summary.vms.emplace_back(vm.gateway_uid(), vm.attachment_id());
   }
+  std::ranges::sort(summary.vms);
   for (const GatewayId gateway_id : gateway_ids) {
     digest = hash_version(digest, *resources.get_gateways().find_by_uid(gateway_id.get_value()));
     digest = combine_hashes(digest, get_published_floor(gateway_id));
   }
-  summary = {.digest = digest | 1, .gateway_ids = {gateway_ids.begin(), gateway_ids.end()}};
+  summary.digest = digest | 1;
+  summary.gateway_ids.assign(gateway_ids.begin(), gateway_ids.end());
   return summary;
 }
 
@@ -180,16 +218,14 @@ void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
     return;
   }
   const auto previous_leases = std::move(baseline.leases).value_or(std::vector<LeaseSummary>());
-  const std::span<const HostBlock> blocks = get_current_blocks(host_id);
   std::vector<LeaseSummary>& leases = baseline.leases.emplace();
-  leases.reserve(blocks.size());
+  leases.reserve(state_.get_leases().get_host_blocks(host_id).size());
   baseline.lease_digest = digest;
   auto previous = previous_leases.begin();
-  for (const HostBlock& block : blocks) {
+  visit_leases(host_id, [&](const HostBlock& block, proto::Lease::State state) {
     for (; previous != previous_leases.end() && previous->lease_id < block.lease_id; ++previous) {
       update.add_removed_lease_ids(previous->lease_id.get_value());
     }
-    const proto::Lease::State state = get_lease_state(block);
     leases.push_back({.lease_id = block.lease_id, .state = state});
     bool is_known = is_unchanged;
     if (previous != previous_leases.end() && previous->lease_id == block.lease_id) {
@@ -199,7 +235,7 @@ void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
     if (!is_known) {
       add_lease(state_.get_leases(), block, state, update);
     }
-  }
+  });
   for (; previous != previous_leases.end(); ++previous) {
     update.add_removed_lease_ids(previous->lease_id.get_value());
   }
@@ -210,52 +246,54 @@ bool HostViewBuilder::is_under_pressure(GatewayId gateway_id) {
   const bool is_current =
       published != published_pools_.end() && !changed_pools_.contains(gateway_id);
   return (is_current ? published->second.pressure
-                     : get_pool_pressure(get_pool(gateway_id).status)) != PoolPressure::None;
+                     : get_pool_pressure(get_pool(gateway_id).get_status())) != PoolPressure::None;
 }
 
-void HostViewBuilder::add_pool_flags(const proto::Host& host, proto::AgentUpdate& update) {
-  for (const GatewayId gateway_id : get_summary(host).gateway_ids) {
+void HostViewBuilder::add_pool_flags(const proto::Host& host, bool supports_vm_leases,
+                                     proto::AgentUpdate& update) {
+  const HostId host_id(host.uid());
+  const ConfigSummary& summary = get_summary(host);
+  for (const GatewayId gateway_id : summary.gateway_ids) {
     if (state_.get_leases().has_probations() &&
         has_only_probation_blocks(state_.get_leases(), get_pool(gateway_id))) {
       update.add_probation_gateway_ids(gateway_id.get_value());
     }
-    if (!is_under_pressure(gateway_id) && !state_.get_history_loss()) {
+    if (is_under_pressure(gateway_id)) {
+      update.add_recalled_gateway_ids(gateway_id.get_value());
+    } else if (!state_.get_history_loss()) {
       continue;
     }
-    const Pool& pool = get_pool(gateway_id);
-    const SharingContext context = pool.get_context(HostId(host.uid()));
-    const bool may_grant = !state_.get_history_loss();
-    const bool is_denied = !may_grant || !can_grant_required_block(context);
-    const std::optional<std::uint32_t> block_limit = find_block_limit(context);
-    if (is_denied) {
-      update.add_denied_gateway_ids(gateway_id.get_value());
+    if (!supports_vm_leases) {
+      add_share_limit(host_id, gateway_id, VmId(), update);
+      continue;
     }
-    if (may_grant && (is_denied || block_limit)) {
-      proto::ShareLimit& limit = *update.add_share_limits();
-      limit.set_gateway_id(gateway_id.get_value());
-      limit.set_light_vm_ports(compute_light_excess(pool.status) * pool.block_size);
-      if (block_limit) {
-        limit.set_max_blocks(*block_limit);
-      }
-    }
-    if (get_pool_pressure(pool.status) != PoolPressure::None) {
-      update.add_recalled_gateway_ids(gateway_id.get_value());
+    for (const auto& vm : std::ranges::equal_range(summary.vms, gateway_id, {},
+                                                   &std::pair<GatewayId, VmId>::first)) {
+      add_share_limit(host_id, gateway_id, vm.second, update);
     }
   }
 }
 
-std::span<const HostBlock> HostViewBuilder::get_current_blocks(HostId host_id) const {
-  const std::span<const HostBlock> blocks = state_.get_leases().get_host_blocks(host_id);
-  const LeaseId first_lease_id(state_.get_incarnation(host_id).number);
-  return {std::ranges::lower_bound(blocks, first_lease_id, {}, &HostBlock::lease_id), blocks.end()};
-}
-
-proto::Lease::State HostViewBuilder::get_lease_state(const HostBlock& block) const {
-  const AddressUse use = state_.get_address_use(block.key.address);
-  if (block.state != BlockState::Leased || use == AddressUse::Withdrawn) {
-    return proto::Lease::WITHDRAWN;
+void HostViewBuilder::add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
+                                      proto::AgentUpdate& update) {
+  const Pool& pool = get_pool(gateway_id);
+  const BlockAllocator allocator(state_, pool, host_id, vm_id);
+  const bool is_denied = !allocator.can_grant_required_block();
+  const std::optional<std::uint32_t> block_limit = allocator.find_block_limit();
+  if (is_denied && vm_id.is_valid()) {
+    update.add_denied_vm_ids(vm_id.get_value());
+  } else if (is_denied) {
+    update.add_denied_gateway_ids(gateway_id.get_value());
   }
-  return use == AddressUse::Draining ? proto::Lease::DRAINING : proto::Lease::ACTIVE;
+  if (!state_.get_history_loss() && (is_denied || block_limit)) {
+    proto::ShareLimit& limit = *update.add_share_limits();
+    limit.set_gateway_id(gateway_id.get_value());
+    limit.set_vm_id(vm_id.get_value());
+    limit.set_light_vm_ports(compute_light_excess(pool.get_status()) * pool.get_block_size());
+    if (block_limit) {
+      limit.set_max_blocks(*block_limit);
+    }
+  }
 }
 
 }  // namespace blocknat::controller

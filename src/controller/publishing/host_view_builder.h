@@ -35,7 +35,9 @@ class HostViewBuilder {
   void collect_pool_changes(std::vector<HostId>& changed_hosts);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
-  bool build_update(const proto::Host& host, AgentBaseline& baseline, proto::AgentUpdate& update);
+  /// Limits are per VM if the agent `supports_vm_leases`, and otherwise per gateway.
+  bool build_update(const proto::Host& host, bool supports_vm_leases, AgentBaseline& baseline,
+                    proto::AgentUpdate& update);
 
   std::uint64_t get_config_digest(const proto::Host& host) { return get_summary(host).digest; }
   std::uint64_t compute_lease_digest(HostId host_id) const;
@@ -46,6 +48,8 @@ class HostViewBuilder {
     std::uint64_t digest = 0;
     /// The gateways of the host's VMs, sorted.
     std::vector<GatewayId> gateway_ids;
+    /// The host's VMs, sorted.
+    std::vector<std::pair<GatewayId, VmId>> vms;
   };
   /// What the hosts of a gateway were last told about its pool.
   struct PublishedPool {
@@ -58,12 +62,13 @@ class HostViewBuilder {
   std::uint32_t get_published_floor(GatewayId gateway_id);
   void build_config(const proto::Host& host, proto::HostConfig& config);
   void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update) const;
-  /// A pool that is not under pressure denies and limits no host.
+  /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);
-  void add_pool_flags(const proto::Host& host, proto::AgentUpdate& update);
-  /// Returns the blocks of the host's current incarnation.
-  std::span<const HostBlock> get_current_blocks(HostId host_id) const;
-  proto::Lease::State get_lease_state(const HostBlock& block) const;
+  void add_pool_flags(const proto::Host& host, bool supports_vm_leases, proto::AgentUpdate& update);
+  void add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
+                       proto::AgentUpdate& update);
+  /// Calls `visit` with each block of the host's current incarnation and its state, in lease order.
+  void visit_leases(HostId host_id, const auto& visit) const;
 
   const ClusterState& state_;
   PoolIndex pools_;

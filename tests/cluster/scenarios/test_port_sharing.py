@@ -2,7 +2,7 @@
 
 from sim_runner import run_scenario
 
-# The floors take 876 of the 1,008 blocks, so that a low rate drains the pool.
+# The floors take 880 of the 1,008 blocks, so that a low rate drains the pool.
 CRAWLERS_SCENARIO = """
 name: crawlers
 seed: 4
@@ -11,7 +11,7 @@ topology:
   borders: 1
   hosts: 4
   tenants:
-    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1400, reuse_delay: 8s}}
+    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1408, reuse_delay: 8s}}
 traffic:
   - {name: crawler, tenants: shop, vms: {first: 0, count: 1}, protocol: tcp, rate: 2000, destinations: {count: 1}}
   - {name: neighbours, tenants: shop, vms: {first: 1, count: 38}, protocol: tcp, rate: 190, destinations: {count: 1}}
@@ -33,6 +33,6 @@ def test_crawler_gets_most_shared_ports_and_no_neighbour_is_refused(tmp_path):
     scenario_path = tmp_path / "scenario.yaml"
     scenario_path.write_text(CRAWLERS_SCENARIO)
     report = run_scenario(scenario_path, tmp_path)
-    shared_port_count = (1008 - 876) * 64
+    shared_port_count = (1008 - 880) * 64
     before_first_reuse = next(sample for sample in report["timeline"] if sample["at_ms"] >= 7000)
-    assert before_first_reuse["classes"]["crawler"]["established"] >= 1400 + 0.8 * shared_port_count
+    assert before_first_reuse["classes"]["crawler"]["established"] >= 1408 + 0.8 * shared_port_count

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "protocol/resources.pb.h"
+
+namespace blocknat::controller {
+
+/// The floor in force in one gateway.
+struct FloorPlan {
+  /// At most the gateway's `min_ports_per_vm`.
+  std::uint32_t ports_per_vm = 0;
+  std::uint32_t leases_per_vm = 0;
+  /// Up to this many VMs of one host share a floor lease, each with its own slice.
+  std::uint32_t slice_count = 1;
+  /// The blocks do not suffice for one slice per VM, so nothing is reserved.
+  bool is_oversubscribed = false;
+};
+
+/// Returns the blocks of the gateway's declared addresses that are not draining.
+std::uint32_t count_declared_blocks(const proto::Gateway& gateway);
+
+/// Keeps the declared floor if it fits the gateway's addresses, and otherwise lowers it. Where
+/// there is a choice, half of the pool remains for growth. `vm_counts` has the number of the
+/// gateway's VMs on each host.
+FloorPlan plan_floors(const proto::Gateway& gateway, std::span<const std::uint32_t> vm_counts);
+
+}  // namespace blocknat::controller

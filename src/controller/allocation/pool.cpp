@@ -1,0 +1,112 @@
+#include "controller/allocation/pool.h"
+
+#include <bit>
+
+namespace blocknat::controller {
+
+Pool::Pool(const proto::Gateway& gateway, const VmPlacement& placement)
+    : block_size_(gateway.block_size()) {
+  std::vector<std::uint32_t> vm_counts;
+  vm_counts.reserve(placement.size());
+  for (const auto& [host_id, vm_ids] : placement) {
+    vm_counts.push_back(vm_ids.size());
+  }
+  const FloorPlan plan = plan_floors(gateway, vm_counts);
+  for (const auto& [host_id, vm_ids] : placement) {
+    add_floors(host_id, vm_ids, plan);
+  }
+  status_.reserved_blocks = status_.floor_blocks;
+  status_.floor_ports_per_vm = plan.ports_per_vm;
+  status_.host_count = placement.size();
+  status_.is_oversubscribed = plan.is_oversubscribed;
+}
+
+void Pool::add_floors(HostId host_id, const std::vector<VmId>& vm_ids, const FloorPlan& plan) {
+  HostShare& host = hosts_[host_id];
+  host.vm_count = vm_ids.size();
+  host.slice_count = std::min(plan.slice_count, std::bit_ceil(host.vm_count));
+  host.blocks.floor_blocks =
+      (host.vm_count + host.slice_count - 1) / host.slice_count * plan.leases_per_vm;
+  status_.floor_blocks += host.blocks.floor_blocks;
+  for (const VmId vm_id : vm_ids) {
+    vms_[vm_id] = {.host_id = host_id,
+                   .is_declared = true,
+                   .blocks = {.floor_blocks = host.slice_count == 1 ? plan.leases_per_vm : 0}};
+  }
+}
+
+void Pool::add_address(Ipv4Address address, std::uint32_t block_count) {
+  addresses_.push_back(address);
+  status_.total_blocks += block_count;
+  status_.free_blocks += block_count;
+}
+
+void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState state, int delta) {
+  if (state == BlockState::Free) {
+    return;
+  }
+  const bool is_leased = state == BlockState::Leased;
+  const auto count_member = is_leased ? &Share::leased_blocks : &Share::revoked_blocks;
+  (is_leased ? status_.leased_blocks : status_.revoked_blocks) += delta;
+  status_.free_blocks -= delta;
+  Share& host = hosts_[host_id].blocks;
+  status_.reserved_blocks -= host.get_reserved_blocks();
+  count_excess(host, -1);
+  if (owners.size() == 1) {
+    Share& vm = vms_.try_emplace(owners.front(), VmShare{host_id}).first->second.blocks;
+    host.floor_blocks -= vm.get_reserved_blocks();
+    count_excess(vm, -1);
+    vm.*count_member += delta;
+    count_excess(vm, 1);
+    host.floor_blocks += vm.get_reserved_blocks();
+  } else {
+    host.*count_member += delta;
+    for (const VmId vm_id : owners) {
+      if (const auto vm = vms_.find(vm_id);
+          is_leased && vm != vms_.end() && vm->second.is_declared) {
+        vm->second.slice_count += delta;
+      }
+    }
+  }
+  count_excess(host, 1);
+  status_.reserved_blocks += host.get_reserved_blocks();
+}
+
+void Pool::count_excess(const Share& share, int delta) {
+  const std::uint32_t excess_count = share.get_excess_blocks();
+  if (excess_count == 0) {
+    return;
+  }
+  std::uint32_t& holder_count = excess_histogram_[excess_count];
+  holder_count += delta;
+  if (holder_count == 0) {
+    excess_histogram_.erase(excess_count);
+  }
+}
+
+bool Pool::contains_address(Ipv4Address address) const {
+  return std::ranges::binary_search(addresses_, address);
+}
+
+std::optional<SharingContext> Pool::find_context(HostId host_id, VmId vm_id) const {
+  SharingContext context{.pool = status_};
+  if (vm_id.is_valid()) {
+    const auto vm = vms_.find(vm_id);
+    if (vm == vms_.end() || !vm->second.is_declared || vm->second.host_id != host_id) {
+      return std::nullopt;
+    }
+    context.share = vm->second.blocks;
+    // Only the newest slice is active: see SlicedLease.
+    context.slice_count = std::min(vm->second.slice_count, 1U);
+  } else {
+    const auto host = hosts_.find(host_id);
+    if (host == hosts_.end() || host->second.vm_count == 0) {
+      return std::nullopt;
+    }
+    context.share = host->second.blocks;
+  }
+  context.fair_excess = compute_fair_excess(status_, excess_histogram_);
+  return context;
+}
+
+}  // namespace blocknat::controller

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
+#include "controller/allocation/floor_plan.h"
+#include "controller/allocation/sharing_policy.h"
+
+namespace blocknat::controller {
+
+struct VmShare {
+  HostId host_id;
+  /// False for a VM that only has blocks left.
+  bool is_declared = false;
+  /// The leases in which the VM has a slice.
+  std::uint32_t slice_count = 0;
+  Share blocks;
+};
+
+struct HostShare {
+  std::uint32_t vm_count = 0;
+  /// The slices of a floor lease on this host.
+  std::uint32_t slice_count = 1;
+  /// The sliced blocks, and those that a 0.1.0 agent shares. The floor includes the floor blocks
+  /// that the host's VMs do not own, so that the latter count toward those.
+  Share blocks;
+};
+
+/// The inputs of the sharing policy for one gateway.
+class Pool {
+ public:
+  /// The attachment IDs of the gateway's VMs on each host.
+  using VmPlacement = boost::unordered_flat_map<HostId, std::vector<VmId>>;
+
+  Pool() = default;
+  Pool(const proto::Gateway& gateway, const VmPlacement& placement);
+
+  /// Adds `block_count` free blocks. Addresses must be added in increasing order.
+  void add_address(Ipv4Address address, std::uint32_t block_count);
+  /// Moves `delta` blocks from free to `state`, or back if it is negative.
+  void count_blocks(HostId host_id, const LeaseOwners& owners, BlockState state, int delta);
+
+  const PoolStatus& get_status() const { return status_; }
+  std::uint32_t get_block_size() const { return block_size_; }
+  /// Returns the addresses from which blocks may be granted.
+  const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
+  bool contains_address(Ipv4Address address) const;
+  const auto& get_vms() const { return vms_; }
+  const auto& get_hosts() const { return hosts_; }
+
+  /// Returns the context of a VM, or with an invalid `vm_id`, of the host itself. Returns nothing
+  /// unless the gateway has that VM, or any VM, on the host.
+  std::optional<SharingContext> find_context(HostId host_id, VmId vm_id) const;
+
+ private:
+  void add_floors(HostId host_id, const std::vector<VmId>& vm_ids, const FloorPlan& plan);
+  void count_excess(const Share& share, int delta);
+
+  PoolStatus status_;
+  std::uint32_t block_size_ = 0;
+  std::vector<Ipv4Address> addresses_;
+  boost::unordered_flat_map<VmId, VmShare> vms_;
+  boost::unordered_flat_map<HostId, HostShare> hosts_;
+  ExcessHistogram excess_histogram_;
+};
+
+}  // namespace blocknat::controller
