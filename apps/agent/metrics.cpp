@@ -144,7 +144,8 @@ void collect_grant_metrics(const AgentCore& core, MetricsWriter& metrics) {
 
 void collect_failure_metrics(const AgentCore& core, MetricsWriter& metrics) {
   using enum BorderHealth;
-  for (const BorderHealth health : {Healthy, PrefersOthers, Lagging, Silent, NotForwarding}) {
+  for (const BorderHealth health :
+       {Healthy, PrefersOthers, Lagging, ReportedDown, Silent, NotForwarding}) {
     metrics.add_gauge("blocknat_agent_borders", "Borders by their last known health.",
                       core.get_borders().count_borders(health),
                       {{"health", std::string(to_string(health))}});

@@ -83,10 +83,16 @@ void BorderDaemon::send_report(const proto::BorderReport& report) {
   if (const auto& routing = bird_monitor_.get_status()) {
     *health.mutable_routing() = *routing;
   }
-  proto::BorderReport extension;
-  extension.set_health(health.SerializeAsString());
-  // A parser merges concatenated messages.
-  const std::string bytes = report.SerializeAsString() + extension.SerializeAsString();
+  proto::BorderReport completed = report;
+  completed.set_health(health.SerializeAsString());
+  if (fast_path_ && report.caught_up()) {
+    completed.set_caught_up(!fast_path_->has_predecessor());
+    // The controllers must see a wrong digest if either table has one.
+    if (report.lease_digest() == core_.get_state().get_leases().get_digest()) {
+      completed.set_lease_digest(fast_path_->get_leases().get_digest());
+    }
+  }
+  const std::string bytes = completed.SerializeAsString();
   for (const auto& client : controller_clients_) {
     Session* session = client->get_session();
     if (session != nullptr && session->get_queued_bytes() < kMaxReportBacklogBytes) {
@@ -124,18 +130,19 @@ void BorderDaemon::mirror_relayed_hosts(const ClusterState& state,
 
 Status BorderDaemon::start_services(const TlsContext& tls) {
   BLOCKNAT_RETURN_IF_ERROR(gossip_transport_.start_listening());
+  if (!options_.tun_name.empty()) {
+    tun_services_ =
+        std::make_unique<TunServices>([this] { loop_.post([this] { handle_routing_change(); }); });
+  }
   for (std::size_t index = 0; index < options_.worker_count; ++index) {
     BLOCKNAT_ASSIGN_OR_RETURN(
-        worker, Worker::start(options_, index, core_.get_shared_state(), bfd_responder_));
+        worker, Worker::start(options_, index, core_.get_shared_state(), tun_services_.get()));
     workers_.push_back(std::move(worker));
   }
-  if (!options_.tun_name.empty()) {
-    const fastpath::BorderFastPathOptions fast_path_options{options_.underlay, options_.tun_name,
-                                                            options_.fast_path_block_capacity};
-    BLOCKNAT_ASSIGN_OR_RETURN(fast_path, fastpath::create_fast_path<fastpath::BorderFastPath>(
-                                             options_.fast_path_mode, fast_path_options));
-    fast_path_ = std::move(fast_path);
+  if (tun_services_) {
+    BLOCKNAT_RETURN_IF_ERROR(start_fast_path());
   }
+  BLOCKNAT_RETURN_IF_ERROR(start_path_prober());
   for (const Endpoint controller : options_.controllers) {
     connect_to_controller(tls, controller);
   }
@@ -144,8 +151,38 @@ Status BorderDaemon::start_services(const TlsContext& tls) {
                                                {options_.underlay.address, kBorderMetricsPort}));
   BLOCKNAT_ASSIGN_OR_RETURN(
       server, start_monitoring_server(loop_, metrics_endpoint,
-                                      make_monitoring_handlers(core_, workers_, fast_path_.get())));
+                                      make_monitoring_handlers({core_, workers_, fast_path_.get(),
+                                                                path_report_, options_.tun_name})));
   monitoring_server_ = std::move(server);
+  return {};
+}
+
+Status BorderDaemon::start_fast_path() {
+  fastpath::BorderFastPathOptions fast_path_options{options_.underlay, options_.tun_name,
+                                                    options_.fast_path_block_capacity};
+  const Result<fastpath::PinDirectory> pins = fastpath::PinDirectory::open(options_.pin_directory);
+  if (pins) {
+    fast_path_options.pins = *pins;
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(fast_path, fastpath::create_fast_path<fastpath::BorderFastPath>(
+                                           options_.fast_path_mode, fast_path_options));
+  fast_path_ = std::move(fast_path);
+  if (fast_path_ && !pins) {
+    spdlog::warn("the fast path will stop with this process: {}", pins.error().message);
+  } else if (!fast_path_ && pins) {
+    fastpath::detach_pinned_programs(*pins);
+  }
+  return {};
+}
+
+Status BorderDaemon::start_path_prober() {
+  const auto post_report = [this](const PathReport& report) {
+    loop_.post([this, report] { handle_path_report(report); });
+  };
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      prober, PathProber::start(options_.underlay.address,
+                                tun_services_ && options_.sends_router_probes, post_report));
+  path_prober_ = std::move(prober);
   return {};
 }
 
@@ -193,6 +230,22 @@ void BorderDaemon::handle_write_completion(const Status& status) {
   follow_core();
 }
 
+void BorderDaemon::handle_routing_change() {
+  path_prober_->set_router_hops(tun_services_->routing.list_router_hops());
+  handle_timeout();
+}
+
+void BorderDaemon::handle_path_report(const PathReport& report) {
+  const PathReport previous = std::exchange(path_report_, report);
+  if (previous.is_underlay_lossy != report.is_underlay_lossy ||
+      previous.is_uplink_lossy != report.is_uplink_lossy) {
+    spdlog::warn("packet loss: underlay={} uplink={}", report.is_underlay_lossy,
+                 report.is_uplink_lossy);
+  }
+  core_.set_path_condition(report.condition, get_monotonic_time());
+  follow_core();
+}
+
 void BorderDaemon::handle_timeout() {
   const MonotonicTime current_time = get_monotonic_time();
   next_check_time_ = current_time + kCheckInterval;
@@ -200,7 +253,11 @@ void BorderDaemon::handle_timeout() {
   update_idle_state(current_time);
   core_.set_uplink_up(is_uplink_up(current_time), current_time);
   core_.handle_timeout(current_time);
+  if (fast_path_) {
+    fast_path_->handle_timeout(core_.get_state());
+  }
   follow_core();
+  configure_path_prober();
 }
 
 void BorderDaemon::update_idle_state(MonotonicTime current_time) {
@@ -227,7 +284,28 @@ void BorderDaemon::follow_core() {
   core_timer_.set_deadline(std::min(core_.get_next_deadline(), next_check_time_));
   if (std::exchange(condition_, core_.get_condition()) != core_.get_condition()) {
     workers_.front()->set_routing_state(get_routing_state(condition_));
+    configure_path_prober();
     log_condition();
+  }
+}
+
+void BorderDaemon::configure_path_prober() {
+  PathConfig config{.condition = condition_, .has_traffic = !core_.get_shared_state().is_idle()};
+  std::ptrdiff_t own_index = 0;
+  for (const proto::Border& member : core_.get_state().get_border_membership().members()) {
+    if (member.name() == name_) {
+      own_index = std::ssize(config.peers);
+    } else {
+      config.peers.emplace_back(member.underlay_address());
+    }
+  }
+  std::ranges::rotate(config.peers, config.peers.begin() + own_index);
+  if (std::exchange(path_config_, config) != config) {
+    path_prober_->set_config(std::move(config));
+  }
+  if (const auto& table = core_.get_installed_table().get_table();
+      std::exchange(prober_table_, table) != table) {
+    path_prober_->set_hosts(*table);
   }
 }
 

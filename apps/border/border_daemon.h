@@ -6,6 +6,7 @@
 #include "apps/border/bird_monitor.h"
 #include "apps/border/gossip_transport.h"
 #include "apps/border/options.h"
+#include "apps/border/path_prober.h"
 #include "apps/border/state_writer.h"
 #include "apps/border/worker.h"
 #include "border/border_core.h"
@@ -36,15 +37,20 @@ class BorderDaemon final : private BorderOutputs {
                             const std::set<Ipv4Address>& host_addresses) override;
 
   Status start_services(const TlsContext& tls);
+  Status start_fast_path();
+  Status start_path_prober();
   void connect_to_controller(const TlsContext& tls, Endpoint controller);
   void handle_controller_message(Session& session, std::string_view bytes);
   void handle_peer_message(const std::string& peer_name, std::string_view bytes);
   void handle_write_completion(const Status& status);
+  void handle_routing_change();
+  void handle_path_report(const PathReport& report);
   void handle_timeout();
   void update_idle_state(MonotonicTime current_time);
   bool is_uplink_up(MonotonicTime current_time) const;
   /// Acts on the core's condition and deadline. Called after each input to the core.
   void follow_core();
+  void configure_path_prober();
   void log_condition() const;
 
   EventLoop& loop_;
@@ -55,8 +61,14 @@ class BorderDaemon final : private BorderOutputs {
   std::unique_ptr<fastpath::BorderFastPath> fast_path_;
   BorderCore core_;
   StateWriter state_writer_;
-  BfdResponder bfd_responder_;
+  /// Null with stand-in routers.
+  std::unique_ptr<TunServices> tun_services_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<PathProber> path_prober_;
+  PathConfig path_config_;
+  PathReport path_report_;
+  /// The table whose hosts the prober has.
+  std::shared_ptr<const ForwardingTable> prober_table_;
   GossipTransport gossip_transport_;
   std::vector<std::unique_ptr<SessionClient>> controller_clients_;
   std::unique_ptr<HttpServer> monitoring_server_;

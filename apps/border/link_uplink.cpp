@@ -28,6 +28,11 @@ class LinkUplink final : public Uplink {
   bool is_polling() const override { return socket_->is_polling(); }
   std::size_t discard_queued() override { return socket_->discard_queued(); }
   void flush() override { bundler_.flush(); }
+  bool can_loop_packets() const override { return true; }
+  Duration get_announcement_interval() const override { return link::kHelloInterval; }
+  KernelDrops query_kernel_drops() const override {
+    return {socket_->query_loss_count(), socket_->get_counters().send_error_count};
+  }
 
   void send_packets(PacketBatch packets) override {
     for (const std::span<std::uint8_t> packet : packets) {

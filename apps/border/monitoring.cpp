@@ -28,7 +28,18 @@ double sum_counters(Workers workers, Selector selector) {
   return static_cast<double>(total);
 }
 
-void collect_packet_metrics(Workers workers, MetricsWriter& metrics) {
+/// Returns the drops that no worker counts, indexed by DropReason.
+auto read_kernel_drops(const MonitoringSources& sources) {
+  std::array<std::uint64_t, kDropReasonNames.size()> drops{};
+  drops[static_cast<std::size_t>(DropReason::QueueOverflow)] =
+      read_tun_overflow_count(sources.tun_name);
+  drops[static_cast<std::size_t>(DropReason::FastPathError)] =
+      sources.fast_path != nullptr ? sources.fast_path->get_drop_count() : 0;
+  return drops;
+}
+
+void collect_packet_metrics(const MonitoringSources& sources, MetricsWriter& metrics) {
+  const Workers workers = sources.workers;
   const auto add_direction = [&](const std::string& direction, auto packets, auto bytes) {
     metrics.add_counter("blocknat_border_packets_total", "Packets forwarded.",
                         sum_counters(workers, packets), {{"direction", direction}});
@@ -47,14 +58,35 @@ void collect_packet_metrics(Workers workers, MetricsWriter& metrics) {
   metrics.add_counter("blocknat_border_relayed_packets_total",
                       "Inbound packets passed to a host for a border that cannot reach it.",
                       sum_counters(workers, &ForwarderCounters::relayed_packets));
+  for (const auto& [direction, counter] :
+       {std::pair{"sent", &ForwarderCounters::sent_address_probes},
+        {"returned", &ForwarderCounters::returned_address_probes}}) {
+    metrics.add_counter("blocknat_border_address_probes_total",
+                        "Probes of public addresses, sent to the router and returned by it.",
+                        sum_counters(workers, counter), {{"direction", direction}});
+  }
+  const auto kernel_drops = read_kernel_drops(sources);
   for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
     const auto select_drops = [index](const ForwarderCounters& counters) -> const auto& {
       return counters.drops[index];
     };
-    metrics.add_counter("blocknat_border_drops_total", "Packets dropped.",
-                        sum_counters(workers, select_drops),
-                        {{"reason", std::string(kDropReasonNames[index])}});
+    metrics.add_counter(
+        "blocknat_border_drops_total", "Packets dropped.",
+        sum_counters(workers, select_drops) + static_cast<double>(kernel_drops[index]),
+        {{"reason", std::string(kDropReasonNames[index])}});
   }
+}
+
+void collect_path_metrics(const PathReport& report, MetricsWriter& metrics) {
+  for (const auto& [side, is_lossy] :
+       {std::pair{"underlay", report.is_underlay_lossy}, {"uplink", report.is_uplink_lossy}}) {
+    metrics.add_gauge("blocknat_border_packet_loss",
+                      "1 while this side of the border loses packets.", is_lossy ? 1 : 0,
+                      {{"side", side}});
+  }
+  metrics.add_counter("blocknat_border_peer_timeouts_total",
+                      "Times that another border stopped answering this one's probes.",
+                      static_cast<double>(report.peer_timeout_count));
 }
 
 void collect_core_metrics(const BorderCore& core, MetricsWriter& metrics) {
@@ -117,8 +149,13 @@ std::string format_leases(const BorderCore& core) {
 }
 
 void collect_fast_path_metrics(const fastpath::BorderFastPath* fast_path, MetricsWriter& metrics) {
-  fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics);
+  fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics,
+                          fast_path != nullptr ? fast_path->count_failures() : 0);
   if (fast_path != nullptr) {
+    metrics.add_counter(
+        "blocknat_fast_path_repairs_total",
+        "Entries of the kernel's table that an audit found to differ from the lease map.",
+        static_cast<double>(fast_path->get_leases().get_repair_count()));
     metrics.add_gauge("blocknat_fast_path_excluded_addresses",
                       "Public addresses left to user space because --fast-path-blocks is too low.",
                       fast_path->get_leases().count_excluded_addresses());
@@ -127,13 +164,14 @@ void collect_fast_path_metrics(const fastpath::BorderFastPath* fast_path, Metric
 
 }  // namespace
 
-MonitoringHandlers make_monitoring_handlers(const BorderCore& core, Workers workers,
-                                            const fastpath::BorderFastPath* fast_path) {
+MonitoringHandlers make_monitoring_handlers(const MonitoringSources& sources) {
+  const BorderCore& core = sources.core;
   MonitoringHandlers handlers;
-  handlers.collect_metrics = [&core, workers, fast_path](MetricsWriter& metrics) {
-    collect_core_metrics(core, metrics);
-    collect_packet_metrics(workers, metrics);
-    collect_fast_path_metrics(fast_path, metrics);
+  handlers.collect_metrics = [sources](MetricsWriter& metrics) {
+    collect_core_metrics(sources.core, metrics);
+    collect_packet_metrics(sources, metrics);
+    collect_path_metrics(sources.path_report, metrics);
+    collect_fast_path_metrics(sources.fast_path, metrics);
   };
   handlers.check_ready = [&core] { return check_ready(core); };
   handlers.get_status = [&core] { return format_status(core); };

@@ -1,18 +1,26 @@
 #pragma once
 
-#include <memory>
 #include <span>
 
 #include "apps/border/worker.h"
 #include "border/border_core.h"
+#include "border/paths/path_monitor.h"
 #include "io/daemon/metrics.h"
 
 namespace blocknat::border {
 
-/// Returns the handlers of a border's monitoring server. They refer to the arguments; `fast_path`
-/// may be null.
-MonitoringHandlers make_monitoring_handlers(const BorderCore& core,
-                                            std::span<const std::unique_ptr<Worker>> workers,
-                                            const fastpath::BorderFastPath* fast_path);
+/// Everything that it refers to must outlive the handlers.
+struct MonitoringSources {
+  const BorderCore& core;
+  std::span<const std::unique_ptr<Worker>> workers;
+  /// May be null.
+  const fastpath::BorderFastPath* fast_path;
+  const PathReport& path_report;
+  /// Empty with stand-in routers.
+  std::string tun_name;
+};
+
+/// Returns the handlers of /metrics, /readyz, /status and /leases.
+MonitoringHandlers make_monitoring_handlers(const MonitoringSources& sources);
 
 }  // namespace blocknat::border

@@ -81,6 +81,12 @@ void add_border_options(CLI::App& app, BorderOptions& options) {
   add_uplink_options(app, options);
   add_worker_options(app, options);
   fastpath::add_mode_option(app, options.fast_path_mode);
+  fastpath::add_pin_option(app, options.pin_directory, "border");
+  app.add_option(
+         "--router-probes", options.sends_router_probes,
+         "Test the uplinks and the public addresses with packets that the router sends back")
+      ->type_name("on|off")
+      ->default_str("on");
   app.add_option("--fast-path-blocks", options.fast_path_block_capacity,
                  "Port blocks that the kernel can forward, at 16 bytes each")
       ->check(CLI::Range(4096, 1 << 26))

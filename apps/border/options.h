@@ -22,6 +22,8 @@ struct BorderOptions {
   std::string bird_socket;
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
   std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
+  std::filesystem::path pin_directory;
+  bool sends_router_probes = true;
   std::size_t worker_count = 1;
   /// Minimum time between a worker's batches on the stand-in link, unless it has a backlog.
   Duration batch_interval = 1100us;

@@ -7,8 +7,9 @@
 
 #include <vector>
 
-#include "apps/border/kernel_routing.h"
+#include "apps/border/router_socket.h"
 #include "border/forwarding/fair_drop.h"
+#include "border/forwarding/looped_probe.h"
 #include "io/device/interfaces.h"
 #include "io/device/netlink.h"
 #include "io/device/tun_port.h"
@@ -22,8 +23,13 @@ constexpr std::size_t kSendArenaSize = std::size_t{256} << 10U;
 
 class TunUplink final : public Uplink {
  public:
-  TunUplink(std::unique_ptr<TunPort> port, BfdResponder& bfd_responder, StallGuard& guard)
-      : port_(std::move(port)), bfd_responder_(bfd_responder), guard_(guard) {}
+  TunUplink(std::unique_ptr<TunPort> port, std::optional<RouterSocket> router_socket,
+            TunServices& services, StallGuard& guard)
+      : port_(std::move(port)),
+        router_socket_(std::move(router_socket)),
+        bfd_responder_(services.bfd_responder),
+        routing_(services.routing),
+        guard_(guard) {}
 
   /// The descriptor of a deleted device would poll as ready forever.
   int get_descriptor() const override { return is_deleted_ ? -1 : port_->get_descriptor(); }
@@ -50,7 +56,7 @@ class TunUplink final : public Uplink {
     for (const std::span<std::uint8_t> packet : port_->receive_packets()) {
       if (BfdResponder::is_for_neighbor(packet)) [[unlikely]] {
         bfd_responder_.handle_packet(packet, current_time, *this);
-      } else {
+      } else if (!router_socket_ || !is_looped_probe(packet)) {  // receive_probes has a copy.
         packets_.push_back(packet);
       }
     }
@@ -64,17 +70,51 @@ class TunUplink final : public Uplink {
     return !packets_.empty();
   }
 
+  bool can_loop_packets() const override {
+    return router_socket_ && !routing_.list_router_hops().empty();
+  }
+
+  void loop_packet(std::span<std::uint8_t> packet) override {
+    const std::vector<RouterHop> hops = routing_.list_router_hops();
+    if (!router_socket_->send_packet(hops[loop_count_++ % hops.size()], packet)) {
+      ++loop_error_count_;
+    }
+  }
+
+  int get_probe_descriptor() const override {
+    return router_socket_ ? router_socket_->get_descriptor() : -1;
+  }
+
+  void receive_probes(Forwarder& forwarder, MonotonicTime current_time) override {
+    packets_.clear();
+    std::ranges::copy_if(router_socket_->receive_packets(), std::back_inserter(packets_),
+                         is_looped_probe);
+    forwarder.handle_uplink_packets(packets_, current_time);
+  }
+
+  KernelDrops query_kernel_drops() const override {
+    return {.send_error_count = port_->get_counters().send_error_count + loop_error_count_,
+            .malformed_count = port_->get_counters().malformed_count};
+  }
+
+  Duration get_announcement_interval() const override { return BfdResponder::kTickInterval; }
+
   void announce_state(link::HelloState state) override {
     bfd_responder_.announce_state(state, get_monotonic_time(), *this);
   }
 
   bool reaches_router(MonotonicTime /*current_time*/) const override {
-    return !is_deleted_ && has_default_route() && !is_ip_forwarding_disabled();
+    return !is_deleted_ && routing_.reaches_router();
   }
 
  private:
   std::unique_ptr<TunPort> port_;
+  /// Empty if address probes are off.
+  std::optional<RouterSocket> router_socket_;
+  std::uint64_t loop_count_ = 0;
+  std::uint64_t loop_error_count_ = 0;
   BfdResponder& bfd_responder_;
+  const KernelRouting& routing_;
   StallGuard& guard_;
   std::atomic<bool> is_deleted_ = false;
   std::vector<std::span<std::uint8_t>> packets_;
@@ -100,14 +140,20 @@ Status configure_device(const std::string& name) {
 
 }  // namespace
 
-Result<std::unique_ptr<Uplink>> open_tun_uplink(const std::string& name,
-                                                BfdResponder& bfd_responder, StallGuard& guard) {
-  BLOCKNAT_ASSIGN_OR_RETURN(port, TunPort::open(name, /*is_multi_queue=*/true));
-  BLOCKNAT_RETURN_IF_ERROR(configure_device(name));
+Result<std::unique_ptr<Uplink>> open_tun_uplink(const BorderOptions& options, bool is_primary,
+                                                TunServices& services, StallGuard& guard) {
+  BLOCKNAT_ASSIGN_OR_RETURN(port, TunPort::open(options.tun_name, /*is_multi_queue=*/true));
+  BLOCKNAT_RETURN_IF_ERROR(configure_device(options.tun_name));
+  std::optional<RouterSocket> router_socket;
+  if (options.sends_router_probes) {
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        opened, RouterSocket::open(is_primary ? std::optional(kLoopedProbePort) : std::nullopt));
+    router_socket = std::move(opened);
+  }
   if (is_ip_forwarding_disabled()) {
     spdlog::warn("net.ipv4.ip_forward is 0: the border reports uplink_down until it is 1");
   }
-  return std::make_unique<TunUplink>(std::move(port), bfd_responder, guard);
+  return std::make_unique<TunUplink>(std::move(port), std::move(router_socket), services, guard);
 }
 
 }  // namespace blocknat::border

@@ -2,15 +2,26 @@
 
 #include <memory>
 
+#include "apps/border/kernel_routing.h"
+#include "apps/border/options.h"
 #include "apps/border/stall_guard.h"
 #include "apps/border/uplink.h"
 #include "border/bfd/bfd_responder.h"
 
 namespace blocknat::border {
 
-/// Opens one queue of the TUN device `name`. The kernel routes between that device and
-/// the interface that faces the router.
-Result<std::unique_ptr<Uplink>> open_tun_uplink(const std::string& name,
-                                                BfdResponder& bfd_responder, StallGuard& guard);
+/// What the TUN uplinks of a border's workers share.
+struct TunServices {
+  explicit TunServices(std::function<void()> on_routing_change)
+      : routing(std::move(on_routing_change)) {}
+
+  BfdResponder bfd_responder;
+  KernelRouting routing;
+};
+
+/// Opens one queue of the TUN device `options.tun_name`. The kernel routes between that device and
+/// the interface that faces the router. The primary uplink receives the looped probes.
+Result<std::unique_ptr<Uplink>> open_tun_uplink(const BorderOptions& options, bool is_primary,
+                                                TunServices& services, StallGuard& guard);
 
 }  // namespace blocknat::border

@@ -7,6 +7,12 @@
 
 namespace blocknat::border {
 
+struct KernelDrops {
+  std::uint64_t overflow_count = 0;
+  std::uint64_t send_error_count = 0;
+  std::uint64_t malformed_count = 0;
+};
+
 /// One worker's connection to the router.
 class Uplink : public UplinkSink {
  public:
@@ -21,6 +27,14 @@ class Uplink : public UplinkSink {
   /// Sends what send_packets and announce_state have queued.
   virtual void flush() {}
 
+  /// Returns a descriptor that is readable while looped probes are queued apart, or -1.
+  virtual int get_probe_descriptor() const { return -1; }
+  virtual void receive_probes(Forwarder& /*forwarder*/, MonotonicTime /*current_time*/) {}
+  /// Returns the totals of the drops that the forwarder does not see.
+  virtual KernelDrops query_kernel_drops() const = 0;
+
+  /// Returns how often announce_state must be called.
+  virtual Duration get_announcement_interval() const = 0;
   /// Tells the router `state`. The router withdraws a border that stops calling this.
   virtual void announce_state(link::HelloState state) = 0;
   /// Thread-safe.

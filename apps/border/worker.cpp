@@ -1,17 +1,16 @@
 #include "apps/border/worker.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 
 #include <array>
 
 #include "apps/border/link_uplink.h"
-#include "apps/border/tun_uplink.h"
 #include "base/default_ports.h"
 
 namespace blocknat::border {
 namespace {
 
-constexpr Duration kTickInterval = std::min(link::kHelloInterval, Forwarder::kTimeoutInterval);
 /// Reading a backlog before the flush makes bundles grow with the load.
 constexpr int kMaxReadsPerBundledBatch = 16;
 /// Keeps the large batches of a congested TUN uplink from starving requests and probes.
@@ -28,10 +27,10 @@ Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options
                                .uses_shared_memory = uses_shared_memory});
 }
 
-Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options,
-                                            BfdResponder& bfd_responder, StallGuard& guard) {
-  if (options.routers.empty()) {
-    return open_tun_uplink(options.tun_name, bfd_responder, guard);
+Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options, bool is_primary,
+                                            TunServices* tun_services, StallGuard& guard) {
+  if (tun_services != nullptr) {
+    return open_tun_uplink(options, is_primary, *tun_services, guard);
   }
   BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, kLinkPort, /*uses_shared_memory=*/true));
   return make_link_uplink(std::move(socket), options.routers, guard);
@@ -41,10 +40,10 @@ Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options,
 
 Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
                                               std::size_t worker_index, SharedState& shared_state,
-                                              BfdResponder& bfd_responder) {
+                                              TunServices* tun_services) {
   auto guard = std::make_unique<StallGuard>();
   BLOCKNAT_ASSIGN_OR_RETURN(tunnel_socket, open_socket(options, options.underlay.port));
-  BLOCKNAT_ASSIGN_OR_RETURN(uplink, open_uplink(options, bfd_responder, *guard));
+  BLOCKNAT_ASSIGN_OR_RETURN(uplink, open_uplink(options, worker_index == 0, tun_services, *guard));
   std::unique_ptr<Worker> worker(
       new Worker(std::move(guard), std::move(tunnel_socket), std::move(uplink), shared_state));
   const Duration batch_interval = options.routers.empty() ? 0s : options.batch_interval;
@@ -59,20 +58,35 @@ Worker::Worker(std::unique_ptr<StallGuard> guard, std::unique_ptr<DatagramSocket
       tunnel_socket_(std::move(tunnel_socket)),
       uplink_(std::move(uplink)),
       tunnel_sink_(*tunnel_socket_, *guard_),
-      forwarder_(shared_state, tunnel_bundler_, *uplink_) {}
+      forwarder_(shared_state, tunnel_bundler_, *uplink_),
+      state_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {}
+
+void Worker::set_routing_state(link::HelloState state) {
+  routing_state_ = state;
+  eventfd_write(state_event_.get(), 1);
+}
 
 void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Duration batch_interval) {
   pthread_setname_np(pthread_self(), "border-worker");
   MonotonicTime next_tick_time;
+  MonotonicTime next_announcement_time = is_primary ? MonotonicTime() : kNoDeadline;
+  link::HelloState announced_state = link::HelloState::Down;
   while (!stop_token.stop_requested()) {
-    const bool has_backlog =
-        forward_batch(next_tick_time, batch_interval > 0s ? kMaxReadsPerBundledBatch : 1);
+    const bool has_backlog = forward_batch(std::min(next_tick_time, next_announcement_time),
+                                           batch_interval > 0s ? kMaxReadsPerBundledBatch : 1);
     if (batch_time_ >= next_tick_time) {
-      next_tick_time = batch_time_ + kTickInterval;
+      next_tick_time = batch_time_ + Forwarder::kTimeoutInterval;
+      count_kernel_drops();
       if (is_primary) {
         forwarder_.handle_timeout(batch_time_);
-        uplink_->announce_state(routing_state_);
       }
+    }
+    if (batch_time_ >= next_announcement_time || routing_state_ != announced_state) {
+      if (batch_time_ >= next_announcement_time) {
+        next_announcement_time = batch_time_ + uplink_->get_announcement_interval();
+      }
+      announced_state = routing_state_;
+      uplink_->announce_state(announced_state);
     }
     tunnel_bundler_.flush();
     uplink_->flush();
@@ -86,8 +100,10 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
 }
 
 bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
-  std::array<pollfd, 2> descriptors{{{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
-                                     {.fd = uplink_->get_descriptor(), .events = POLLIN}}};
+  std::array<pollfd, 4> descriptors{{{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
+                                     {.fd = uplink_->get_descriptor(), .events = POLLIN},
+                                     {.fd = uplink_->get_probe_descriptor(), .events = POLLIN},
+                                     {.fd = state_event_.get(), .events = POLLIN}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - batch_time_);
   const bool is_polling = uplink_->is_polling();
   poll(descriptors.data(), descriptors.size(), is_polling ? 0 : static_cast<int>(timeout.count()));
@@ -97,6 +113,12 @@ bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
                                                                 tunnel_socket_->discard_queued() +
                                                                 uplink_->discard_queued());
     return false;
+  }
+  if (descriptors[2].revents != 0) [[unlikely]] {
+    uplink_->receive_probes(forwarder_, batch_time_);
+  }
+  if (eventfd_t count = 0; descriptors[3].revents != 0) [[unlikely]] {
+    eventfd_read(state_event_.get(), &count);
   }
   const SingleWriterCounter& inbound_packets = forwarder_.get_counters().inbound_packets;
   const std::uint64_t previous_inbound_count = inbound_packets.get_value();
@@ -116,6 +138,20 @@ void Worker::receive_tunnel_backlog(std::uint64_t max_read_count) {
   for (std::uint64_t count = 0; count < max_read_count && tunnel_socket_->has_backlog(); ++count) {
     receive_packets(/*reads_tunnel=*/true, /*reads_uplink=*/false);
   }
+}
+
+void Worker::count_kernel_drops() {
+  KernelDrops drops = uplink_->query_kernel_drops();
+  drops.overflow_count += tunnel_socket_->query_loss_count();
+  drops.send_error_count += tunnel_socket_->get_counters().send_error_count;
+  const KernelDrops previous = std::exchange(counted_drops_, drops);
+  ForwarderCounters& counters = forwarder_.get_counters();
+  // The kernel's counter has 32 bits.
+  counters.count_drop(DropReason::QueueOverflow,
+                      static_cast<std::uint32_t>(drops.overflow_count - previous.overflow_count));
+  counters.count_drop(DropReason::SendError, drops.send_error_count - previous.send_error_count);
+  counters.count_drop(DropReason::MalformedPacket,
+                      drops.malformed_count - previous.malformed_count);
 }
 
 bool Worker::receive_packets(bool reads_tunnel, bool reads_uplink) {

@@ -6,8 +6,7 @@
 
 #include "apps/border/options.h"
 #include "apps/border/stall_guard.h"
-#include "apps/border/uplink.h"
-#include "border/bfd/bfd_responder.h"
+#include "apps/border/tun_uplink.h"
 #include "fastpath/offload_expander.h"
 #include "io/datagram/datagram_socket.h"
 
@@ -17,12 +16,13 @@ namespace blocknat::border {
 /// also sends the router hellos and host echoes, so these stop when forwarding does.
 class Worker {
  public:
+  /// `tun_services` is null with stand-in routers.
   static Result<std::unique_ptr<Worker>> start(const BorderOptions& options,
                                                std::size_t worker_index, SharedState& shared_state,
-                                               BfdResponder& bfd_responder);
+                                               TunServices* tun_services);
 
-  /// Sets what the following hellos announce. Like the other public methods, it is thread-safe.
-  void set_routing_state(link::HelloState state) { routing_state_ = state; }
+  /// Announces `state` at once. Like the other public methods, it is thread-safe.
+  void set_routing_state(link::HelloState state);
   bool is_stalled(MonotonicTime current_time) const { return guard_->is_stalled(current_time); }
   bool reaches_router(MonotonicTime current_time) const {
     return uplink_->reaches_router(current_time);
@@ -38,6 +38,7 @@ class Worker {
   bool forward_batch(MonotonicTime deadline, int max_read_count);
   bool receive_packets(bool reads_tunnel, bool reads_uplink);
   void receive_tunnel_backlog(std::uint64_t max_read_count);
+  void count_kernel_drops();
 
   std::unique_ptr<StallGuard> guard_;
   std::unique_ptr<DatagramSocket> tunnel_socket_;
@@ -49,6 +50,9 @@ class Worker {
   /// When the current batch began.
   MonotonicTime batch_time_;
   std::atomic<link::HelloState> routing_state_ = link::HelloState::Down;
+  /// An eventfd, which is readable after `routing_state_` has changed.
+  FileDescriptor state_event_;
+  KernelDrops counted_drops_;
   /// Last, so that the thread ends before the other members are destroyed.
   std::jthread thread_;
 };

@@ -149,6 +149,12 @@ groups:
         annotations:
           summary: Border {{ $labels.instance }} reports {{ $labels.condition }}.
 
+      - alert: BlocknatBorderLosingPackets
+        expr: max_over_time(blocknat_border_packet_loss[5m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Border {{ $labels.instance }} loses packets on its {{ $labels.side }}.
+
       - alert: BlocknatBorderRelaying
         expr: blocknat_border_relayed_hosts > 0
         for: 1m

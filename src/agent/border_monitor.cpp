@@ -168,6 +168,16 @@ void BorderMonitor::handle_path_check(Ipv4Address source, MonotonicTime current_
   }
 }
 
+void BorderMonitor::handle_notice(const tunnel::BorderNotice& notice, MonotonicTime current_time) {
+  if (Border* border = find_border(notice.border_address)) {
+    current_time_ = current_time;
+    border->notice_end_time =
+        notice.lifetime > 0s ? std::optional(current_time + notice.lifetime) : std::nullopt;
+    update_health(*border);
+    update_deadline();
+  }
+}
+
 void BorderMonitor::mark_lagging(Ipv4Address source, tunnel::LogPosition required_revision) {
   if (Border* border = find_border(source)) {
     border->required_revision = std::max(border->required_revision, required_revision);
@@ -193,6 +203,10 @@ void BorderMonitor::handle_timeout(MonotonicTime current_time) {
     return;
   }
   for (Border& border : borders_) {
+    if (border.notice_end_time && current_time >= *border.notice_end_time) {
+      border.notice_end_time.reset();
+      update_health(border);
+    }
     if (!border.unanswered_since) {
       continue;
     }
@@ -306,6 +320,8 @@ void BorderMonitor::update_health(Border& border) {
     health = BorderHealth::Silent;
   } else if (!border.last_reply.is_forwarding) {
     health = BorderHealth::NotForwarding;
+  } else if (border.notice_end_time) {
+    health = BorderHealth::ReportedDown;
   } else if (border.last_reply.revision < border.required_revision) {
     health = BorderHealth::Lagging;
   } else if (border.is_drained || border.last_reply.prefers_others) {
@@ -314,8 +330,9 @@ void BorderMonitor::update_health(Border& border) {
   if (health == border.health) {
     return;
   }
-  // What is known of the other borders may be many seconds old.
-  is_scan_requested_ |= health > border.health;
+  // What is known of the other borders may be many seconds old. A notice reaches every host at
+  // once, and so must not make each of them probe every border.
+  is_scan_requested_ |= health > border.health && health != BorderHealth::ReportedDown;
   border.health = health;
   publish_change();
   if (log_budget_.try_consume_token(current_time_, kLogRate)) {
@@ -326,6 +343,7 @@ void BorderMonitor::update_health(Border& border) {
 void BorderMonitor::update_deadline() {
   next_deadline_ = is_scan_requested_ ? next_scan_time_ : kNoDeadline;
   for (const Border& border : borders_) {
+    next_deadline_ = std::min(next_deadline_, border.notice_end_time.value_or(kNoDeadline));
     if (border.timed_path_check_count > 0) {
       next_deadline_ = std::min(next_deadline_, border.next_path_check_time);
     }

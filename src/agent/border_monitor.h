@@ -15,7 +15,8 @@ namespace blocknat::agent {
 
 /// Tracks which borders answer on one tunnel socket, for all hosts that share the socket.
 ///
-/// Probes follow traffic: a border in use is probed every kTrafficProbeInterval, so a silent one
+/// A failed border's peers report it within 50 ms. Probes find the failures that they cannot see,
+/// and follow traffic: a border in use is probed every kTrafficProbeInterval, so a silent one
 /// is replaced within that interval plus kProbeTimeout, and an idle agent rarely wakes up.
 /// Thousands of agents must not keep overloaded borders overloaded with probes, so late replies
 /// from two borders slow probing down by kCongestionFactor, and scans have a budget.
@@ -55,6 +56,7 @@ class BorderMonitor {
                           MonotonicTime current_time);
   void handle_echo(Ipv4Address source, HostId host_id);
   void handle_path_check(Ipv4Address source, MonotonicTime current_time);
+  void handle_notice(const tunnel::BorderNotice& notice, MonotonicTime current_time);
   /// Avoids the border at `source` until it reports `required_revision`.
   void mark_lagging(Ipv4Address source, tunnel::LogPosition required_revision);
   /// Restarts the timeouts of unanswered probes, whose replies may be waiting in the socket.
@@ -91,6 +93,8 @@ class BorderMonitor {
     MonotonicTime next_path_check_time = MonotonicTime::min();
     /// The remaining path checks that have their own timer. Later ones go with the keepalives.
     int timed_path_check_count = 0;
+    /// When the last notice about the border expires.
+    std::optional<MonotonicTime> notice_end_time;
   };
 
   Border* find_border(Ipv4Address address);

@@ -29,8 +29,8 @@ BorderSelection::Indexes rank_borders(std::span<const BorderCandidate> candidate
 }  // namespace
 
 std::string_view to_string(BorderHealth health) {
-  constexpr std::array kNames = {"healthy", "prefers_others", "lagging", "silent",
-                                 "not_forwarding"};
+  constexpr std::array kNames = {"healthy",       "prefers_others", "lagging",
+                                 "reported_down", "silent",         "not_forwarding"};
   return kNames.at(static_cast<std::size_t>(health));
 }
 

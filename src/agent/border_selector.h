@@ -11,7 +11,15 @@
 namespace blocknat::agent {
 
 /// Ordered from best to worst. A border that has not been probed yet counts as Healthy.
-enum class BorderHealth : std::uint8_t { Healthy, PrefersOthers, Lagging, Silent, NotForwarding };
+enum class BorderHealth : std::uint8_t {
+  Healthy,
+  PrefersOthers,
+  Lagging,
+  /// Another border has sent a tunnel::BorderNotice about it.
+  ReportedDown,
+  Silent,
+  NotForwarding,
+};
 /// Returns a snake_case name, for logs and metric labels.
 std::string_view to_string(BorderHealth health);
 

@@ -148,6 +148,9 @@ void AgentCore::handle_control_frame(Ipv4Address source, const tunnel::Frame& fr
     case tunnel::FrameKind::PathCheck:
       borders_.handle_path_check(source, current_time);
       break;
+    case tunnel::FrameKind::BorderNotice:
+      borders_.handle_notice(frame.get_border_notice(), current_time);
+      break;
     case tunnel::FrameKind::Fenced:
       hosts_[host_index]->handle_fenced(source, frame.get_fenced(), current_time);
       run_host(host_index, current_time);

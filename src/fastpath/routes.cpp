@@ -4,9 +4,12 @@
 #include <net/if_arp.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
+#include "base/random.h"
 #include "io/device/routing_request.h"
+#include "packet/address_class.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -26,34 +29,48 @@ bool copy_mac_address(const nlattr* attribute, void* output) {
   return true;
 }
 
-/// Fills in the MTU and the source MAC address.
-bool resolve_interface(NextHop& next_hop) {
-  RoutingRequest request(RTM_GETLINK, 0,
-                         ifinfomsg{.ifi_index = static_cast<int>(next_hop.interface_index)});
-  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
-  const nlmsghdr* link = request.get_message();
-  if (!request.execute() || get_body<ifinfomsg>(link).ifi_type != ARPHRD_ETHER) {
-    return false;
-  }
-  next_hop.mtu = std::min(next_hop.mtu, read_number(find_attribute<ifinfomsg>(link, IFLA_MTU)));
-  return copy_mac_address(find_attribute<ifinfomsg>(link, IFLA_ADDRESS), next_hop.ethernet.source);
+std::vector<std::uint8_t> read_bytes(const nlattr* attribute, std::size_t offset = 0) {
+  const auto* payload = static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute));
+  return {payload + offset, payload + mnl_attr_get_payload_len(attribute)};
 }
 
-/// Fills in the destination MAC address. `address` is in network byte order.
-bool resolve_neighbor(std::uint32_t address, NextHop& next_hop) {
-  ndmsg body{.ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(next_hop.interface_index)};
-  RoutingRequest request(RTM_GETNEIGH, 0, body);
-  mnl_attr_put_u32(request.get_message(), NDA_DST, address);
-  const bool is_known = request.execute() &&
-                        copy_mac_address(find_attribute<ndmsg>(request.get_message(), NDA_LLADDR),
-                                         next_hop.ethernet.destination);
-  if (!is_known || get_body<ndmsg>(request.get_message()).ndm_state == NUD_STALE) {
-    body.ndm_flags = NTF_USE;
-    RoutingRequest use_request(RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE, body);
-    mnl_attr_put_u32(use_request.get_message(), NDA_DST, address);
-    use_request.execute();
+RoutingRequest make_route_request(const RouteQuery& query, unsigned flags = 0) {
+  RoutingRequest request(
+      RTM_GETROUTE, 0,
+      rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
+  mnl_attr_put_u32(request.get_message(), RTA_SRC, to_wire(query.source).raw);
+  mnl_attr_put_u32(request.get_message(), RTA_DST, to_wire(query.destination).raw);
+  mnl_attr_put_u32(request.get_message(), RTA_IIF, query.input_interface_index);
+  return request;
+}
+
+RoutingRequest make_neighbor_request(std::uint16_t type, std::uint16_t flags,
+                                     const Neighbor& neighbor, std::uint8_t neighbor_flags = 0) {
+  const std::uint8_t family = neighbor.address.size() == sizeof(Ipv4Address) ? AF_INET : AF_INET6;
+  RoutingRequest request(type, flags,
+                         ndmsg{.ndm_family = family,
+                               .ndm_ifindex = static_cast<int>(neighbor.interface_index),
+                               .ndm_flags = neighbor_flags});
+  mnl_attr_put(request.get_message(), NDA_DST, neighbor.address.size(), neighbor.address.data());
+  return request;
+}
+
+void collect_interfaces(const nlmsghdr* route, std::set<unsigned>& indexes) {
+  indexes.insert(read_number(find_attribute<rtmsg>(route, RTA_OIF)));
+  const nlattr* multipath = find_attribute<rtmsg>(route, RTA_MULTIPATH);
+  const std::vector<std::uint8_t> bytes =
+      multipath != nullptr ? read_bytes(multipath) : std::vector<std::uint8_t>();
+  rtnexthop hop{};
+  for (std::size_t offset = 0; offset + sizeof hop <= bytes.size();
+       offset += std::max<std::size_t>(hop.rtnh_len, sizeof hop)) {
+    std::memcpy(&hop, &bytes[offset], sizeof hop);
+    indexes.insert(hop.rtnh_ifindex);
   }
-  return is_known;
+}
+
+bool is_not_ethernet(unsigned interface_index) {
+  return interface_index == 0 ||
+         !query_link(interface_index).value_or(LinkProperties()).is_ethernet;
 }
 
 }  // namespace
@@ -86,61 +103,147 @@ std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> addre
             return true;
           },
           [&] { indexes.clear(); });
-  std::erase_if(indexes, [](unsigned index) {
-    return !query_link(index).value_or(LinkProperties()).is_ethernet;
-  });
+  std::erase_if(indexes, is_not_ethernet);
   return indexes;
 }
 
-NextHop resolve_next_hop(const RouteQuery& query) {
-  RoutingRequest request(RTM_GETROUTE, 0,
-                         rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32});
-  nlmsghdr* route = request.get_message();
-  mnl_attr_put_u32(route, RTA_SRC, to_wire(query.source).raw);
-  mnl_attr_put_u32(route, RTA_DST, to_wire(query.destination).raw);
-  mnl_attr_put_u32(route, RTA_IIF, query.input_interface_index);
-  // RTA_VIA is an IPv6 gateway, and RTA_ENCAP a tunnel.
+ResolvedRoute RouteResolver::resolve_route(const RouteQuery& query) {
+  RoutingRequest request = make_route_request(query);
+  const nlmsghdr* route = request.get_message();
+  // RTA_ENCAP is a tunnel.
   if (!request.execute() || get_body<rtmsg>(route).rtm_type != RTN_UNICAST ||
-      find_attribute<rtmsg>(route, RTA_VIA) != nullptr ||
-      find_attribute<rtmsg>(route, RTA_ENCAP) != nullptr ||
-      (query.requires_gateway && find_attribute<rtmsg>(route, RTA_GATEWAY) == nullptr)) {
+      find_attribute<rtmsg>(route, RTA_ENCAP) != nullptr) {
     return {};
   }
-  NextHop next_hop{
-      .interface_index = read_number(find_attribute<rtmsg>(route, RTA_OIF)),
-      .mtu = read_number(find_nested_attribute(find_attribute<rtmsg>(route, RTA_METRICS), RTAX_MTU),
-                         UINT32_MAX)};
-  const std::uint32_t neighbor =
-      read_number(find_attribute<rtmsg>(route, RTA_GATEWAY), to_wire(query.destination).raw);
-  return resolve_interface(next_hop) && resolve_neighbor(neighbor, next_hop) ? next_hop : NextHop{};
+  ResolvedRoute resolved{
+      .neighbor = {read_number(find_attribute<rtmsg>(route, RTA_OIF))},
+      .preferred_source =
+          Ipv4Address(convert_byte_order(read_number(find_attribute<rtmsg>(route, RTA_PREFSRC))))};
+  if (const nlattr* via = find_attribute<rtmsg>(route, RTA_VIA)) {
+    resolved.neighbor.address = read_bytes(via, sizeof(rtvia::rtvia_family));
+  } else if (const nlattr* gateway = find_attribute<rtmsg>(route, RTA_GATEWAY)) {
+    resolved.neighbor.address = read_bytes(gateway);
+  } else if (const nlattr* destination = find_attribute<rtmsg>(route, RTA_DST);
+             destination != nullptr && !query.requires_gateway) {
+    resolved.neighbor.address = read_bytes(destination);
+  } else {
+    return {};
+  }
+  const nlattr* route_mtu =
+      find_nested_attribute(find_attribute<rtmsg>(route, RTA_METRICS), RTAX_MTU);
+  resolved.next_hop = resolve_neighbor(resolved.neighbor);
+  resolved.next_hop.mtu = std::min(resolved.next_hop.mtu, read_number(route_mtu, UINT32_MAX));
+  return resolved;
+}
+
+ResolvedRoute RouteResolver::resolve_tunnel_route(Ipv4Address source, Ipv4Address destination) {
+  ResolvedRoute resolved = resolve_route({source, destination});
+  resolved.next_hop.mtu = std::min(resolved.next_hop.mtu, kMaxTunnelRouteMtu);
+  return resolved;
+}
+
+const NextHop& RouteResolver::resolve_interface(unsigned interface_index) {
+  const auto [entry, is_new] = interfaces_.try_emplace(interface_index);
+  NextHop& next_hop = entry->second;
+  if (!is_new) {
+    return next_hop;
+  }
+  RoutingRequest request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
+  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  const nlmsghdr* link = request.get_message();
+  if (request.execute() && get_body<ifinfomsg>(link).ifi_type == ARPHRD_ETHER &&
+      copy_mac_address(find_attribute<ifinfomsg>(link, IFLA_ADDRESS), next_hop.ethernet.source)) {
+    next_hop.interface_index = interface_index;
+    next_hop.mtu = read_number(find_attribute<ifinfomsg>(link, IFLA_MTU));
+  }
+  return next_hop;
+}
+
+const NextHop& RouteResolver::resolve_neighbor(const Neighbor& neighbor) {
+  const auto [entry, is_new] = neighbors_.try_emplace(neighbor);
+  NextHop next_hop = resolve_interface(neighbor.interface_index);
+  if (!is_new || next_hop.interface_index == 0) {
+    return entry->second;
+  }
+  RoutingRequest request = make_neighbor_request(RTM_GETNEIGH, 0, neighbor);
+  const unsigned state =
+      request.execute() ? get_body<ndmsg>(request.get_message()).ndm_state : NUD_NONE;
+  if (state != NUD_NONE &&
+      copy_mac_address(find_attribute<ndmsg>(request.get_message(), NDA_LLADDR),
+                       next_hop.ethernet.destination)) {
+    entry->second = next_hop;
+  }
+  if (state == NUD_NONE || state == NUD_STALE || state == NUD_FAILED) {
+    make_neighbor_request(RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE, neighbor, NTF_USE).execute();
+  }
+  return entry->second;
 }
 
 TunnelRoute resolve_tunnel_route(Ipv4Address source, Endpoint destination) {
-  NextHop next_hop = resolve_next_hop({source, destination.address});
-  next_hop.mtu = std::min(next_hop.mtu, kMaxTunnelRouteMtu);
   return {.address = to_wire(destination.address),
           .port = to_wire(destination.port),
-          .next_hop = next_hop};
+          .next_hop = RouteResolver().resolve_tunnel_route(source, destination.address).next_hop};
 }
 
-PrefixSet list_routed_prefixes() {
-  PrefixSet prefixes{};
+void store_next_hop(NextHop& stored, const NextHop& next_hop) {
+  if (stored.interface_index != next_hop.interface_index || stored.ethernet != next_hop.ethernet) {
+    std::atomic_ref(stored.mtu).exchange(0);
+    // A packet that has already passed the MTU check is better sent to the old next hop.
+    if (next_hop.mtu != 0) {
+      stored.interface_index = next_hop.interface_index;
+      stored.ethernet = next_hop.ethernet;
+    }
+  }
+  std::atomic_ref(stored.mtu).store(next_hop.mtu);
+}
+
+std::set<unsigned> list_route_interfaces(Ipv4Address source, Ipv4Address destination) {
+  std::set<unsigned> indexes;
+  RoutingRequest request = make_route_request({source, destination}, RTM_F_FIB_MATCH);
+  if (request.execute()) {
+    collect_interfaces(request.get_message(), indexes);
+  }
+  std::erase_if(indexes, is_not_ethernet);
+  return indexes;
+}
+
+RouteSummary summarize_routes() {
+  RouteSummary summary;
   std::size_t route_count = 0;
   const auto add_route = [&](const nlmsghdr* route) {
+    collect_interfaces(route, summary.interface_indexes);
     if (const unsigned length = get_body<rtmsg>(route).rtm_dst_len; length != 0) {
       const std::uint32_t network =
           convert_byte_order(read_number(find_attribute<rtmsg>(route, RTA_DST)));
       for (std::uint32_t index = 0; index < 1U << (16 - std::min(length, 16U)); ++index) {
-        prefixes.insert(network + (index << 16U));
+        summary.routed_prefixes.insert(network + (index << 16U));
       }
     }
     return ++route_count <= kMaxRouteCount;
   };
   if (!RoutingRequest(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET})
            .execute_dump(add_route, [&] { route_count = 0; })) {
-    std::ranges::fill(prefixes.words, UINT64_MAX);
+    std::ranges::fill(summary.routed_prefixes.words, UINT64_MAX);
+    const std::vector<unsigned> addressed_indexes = list_addressed_interfaces();
+    summary.interface_indexes.insert(addressed_indexes.begin(), addressed_indexes.end());
   }
-  return prefixes;
+  std::erase_if(summary.interface_indexes, is_not_ethernet);
+  return summary;
+}
+
+std::vector<Ipv4Address> sample_default_destinations(const PrefixSet& routed_prefixes,
+                                                     std::size_t count) {
+  constexpr std::size_t kMaxAttemptsPerSample = 32;
+  std::vector<Ipv4Address> samples;
+  Random random(/*seed=*/0);
+  for (std::size_t attempt = 0; attempt < count * kMaxAttemptsPerSample && samples.size() < count;
+       ++attempt) {
+    const auto address = static_cast<std::uint32_t>(random());
+    if (is_public_unicast(address) && !routed_prefixes.contains(address)) {
+      samples.emplace_back(address);
+    }
+  }
+  return samples;
 }
 
 }  // namespace blocknat::fastpath

@@ -2,7 +2,10 @@
 
 // Reads the kernel's routing state, which the programs bypass and therefore need a copy of.
 
+#include <array>
+#include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/address.h"
@@ -42,15 +45,63 @@ struct RouteQuery {
   bool requires_gateway = false;
 };
 
-/// Returns the Ethernet next hop that the kernel would use, or a zero one. Like a packet, the call
-/// starts ARP for a neighbor that is unknown or stale.
-NextHop resolve_next_hop(const RouteQuery& query);
+/// The key of an entry in the kernel's neighbor table. With BGP unnumbered it is an IPv6 address.
+struct Neighbor {
+  unsigned interface_index = 0;
+  std::vector<std::uint8_t> address;
 
-/// The result's MTU is also limited to what the programs can encapsulate.
+  auto operator<=>(const Neighbor&) const = default;
+};
+
+struct ResolvedRoute {
+  /// Zero if the route is not an Ethernet route, or its neighbor is unknown.
+  NextHop next_hop{};
+  /// Also set while the neighbor is unknown.
+  Neighbor neighbor;
+  /// The source address of a packet that this machine would originate, if the query has none.
+  Ipv4Address preferred_source;
+};
+
+/// Looks up the next hops that the kernel would use. It caches links and neighbors, so one object
+/// serves one pass over the routes.
+class RouteResolver {
+ public:
+  /// Like a packet, the call starts address resolution for a neighbor that is unknown or stale.
+  ResolvedRoute resolve_route(const RouteQuery& query);
+  /// The result's MTU is also limited to what the programs can encapsulate.
+  ResolvedRoute resolve_tunnel_route(Ipv4Address source, Ipv4Address destination);
+
+ private:
+  /// Neither of these has a route's MTU.
+  const NextHop& resolve_interface(unsigned interface_index);
+  const NextHop& resolve_neighbor(const Neighbor& neighbor);
+
+  std::map<unsigned, NextHop> interfaces_;
+  std::map<Neighbor, NextHop> neighbors_;
+};
+
 TunnelRoute resolve_tunnel_route(Ipv4Address source, Endpoint destination);
 
-/// Returns the /16 prefixes that overlap a route of any table, default routes excepted. With more
-/// than 20,000 routes, or after an error, it returns every prefix.
-PrefixSet list_routed_prefixes();
+/// Updates a next hop that a program is reading. The program leaves a packet to the daemon while
+/// the MTU is 0.
+void store_next_hop(NextHop& stored, const NextHop& next_hop);
+
+/// Returns the Ethernet interfaces of all next hops of the route from `source` to `destination`.
+std::set<unsigned> list_route_interfaces(Ipv4Address source, Ipv4Address destination);
+
+struct RouteSummary {
+  /// The /16 prefixes that overlap a route of any table, default routes excepted. With more than
+  /// 20,000 routes, or after an error, every prefix.
+  PrefixSet routed_prefixes{};
+  /// The Ethernet interfaces that have an IPv4 address or a route.
+  std::set<unsigned> interface_indexes;
+};
+
+RouteSummary summarize_routes();
+
+/// Returns `count` pseudorandom public addresses outside `routed_prefixes`, or fewer if there are
+/// hardly any. They are for route lookups only, and the same in each call.
+std::vector<Ipv4Address> sample_default_destinations(const PrefixSet& routed_prefixes,
+                                                     std::size_t count);
 
 }  // namespace blocknat::fastpath

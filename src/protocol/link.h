@@ -18,8 +18,11 @@ inline constexpr std::size_t kRecordHeaderSize = 8;
 /// A border sends a Hello to each router endpoint at this interval and when its state changes.
 /// The router answers each with a Hello in state Up. Either side declares the other down after
 /// kHelloTimeout without one.
-inline constexpr Duration kHelloInterval = 50ms;
+inline constexpr Duration kHelloInterval = 20ms;
 inline constexpr Duration kHelloTimeout = 300ms;
+/// After this long without a Hello, the router uses a border only if no other one is current. A
+/// false alarm therefore loses no packet.
+inline constexpr Duration kHelloSuspicionTimeout = 70ms;
 
 enum class RecordKind : std::uint8_t {
   /// The payload is an IPv4 packet. The port number names the VM; it is 0 on a border's uplink.

@@ -27,6 +27,13 @@ def create_cluster(tmp_path_factory):
         yield lambda: stack.enter_context(manage_cluster(tmp_path_factory))
 
 
+@pytest.fixture(scope="module")
+def create_module_cluster(tmp_path_factory):
+    """Like create_cluster, for a cluster that the tests of a module share."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(manage_cluster(tmp_path_factory))
+
+
 @pytest.fixture
 def cluster(create_cluster):
     """The default region, for one test."""

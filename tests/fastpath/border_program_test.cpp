@@ -133,6 +133,49 @@ TEST_F(BorderProgramTest, ForwardsNothingUnlessTheBorderIsForwarding) {
   EXPECT_FALSE(send_inbound(reply_));
 }
 
+TEST_F(BorderProgramTest, DigestFollowsTheKernelTableAndAnAuditRepairsIt) {
+  const LeaseId lease_id = start_border();
+  const KernelLeaseTable& table = fast_path_->get_leases();
+  const LeaseMap& leases = log_.get_state().get_leases();
+  EXPECT_EQ(table.get_digest(), leases.get_digest());
+  log_.fence_block(kBlock);
+  log_.take_changes();  // The kernel misses the fence.
+  EXPECT_NE(table.get_digest(), leases.get_digest());
+  fast_path_->handle_timeout(log_.get_state());
+  EXPECT_EQ(table.get_digest(), leases.get_digest());
+  EXPECT_FALSE(send_outbound(HostId(1), HostId(1), lease_id, request_));
+
+  log_.free_block(kBlock);
+  log_.grant_blocks(HostId(2), {kBlock});
+  publish_log();
+  std::ranges::fill(fast_path_->get_object().get_array<LeaseSlot>("lease_slots"), LeaseSlot{});
+  std::ranges::fill(fast_path_->get_object().get_array<AddressEntry>("addresses"), AddressEntry{});
+  EXPECT_FALSE(send_inbound(reply_));
+  fast_path_->handle_timeout(log_.get_state());
+  EXPECT_TRUE(send_inbound(reply_));
+  EXPECT_EQ(table.get_digest(), leases.get_digest());
+  EXPECT_EQ(table.get_repair_count(), 3U);
+}
+
+TEST_F(BorderProgramTest, StopsWhileAnAddressCannotBeStoredAndRetriesIt) {
+  start_border();
+  const Ipv4Address address(203, 0, 114, 1);
+  const std::span table = fast_path_->get_object().get_array<AddressEntry>("addresses");
+  for (std::uint32_t index = 0; index < kAddressProbeCount; ++index) {
+    table[get_address_index(address.get_value(), index)] = AddressEntry::create(index + 1, 0, 0);
+  }
+  log_.assign_address(address, 64);
+  publish_log();
+  EXPECT_EQ(fast_path_->count_failures(), 1U);
+  EXPECT_FALSE(send_inbound(reply_));
+
+  table[get_address_index(address.get_value(), kAddressProbeCount - 1)] = {};
+  fast_path_->handle_timeout(log_.get_state());
+
+  EXPECT_EQ(fast_path_->count_failures(), 0U);
+  EXPECT_TRUE(send_inbound(reply_));
+}
+
 TEST_F(BorderProgramTest, LeavesHairpinPrivateAndUnderlayDestinationsToTheDaemon) {
   const LeaseId lease_id = start_border();
   for (const Ipv4Address address :
@@ -167,6 +210,7 @@ TEST_F(BorderProgramTest, MatchesTheForwarderWhileBlocksAndAddressesChangeOwners
   const Counters counters = fast_path_->get_object().read_counters();
   EXPECT_GT(counters.outbound.packets, 1000U);
   EXPECT_GT(counters.inbound.packets, 1000U);
+  EXPECT_EQ(fast_path_->get_leases().get_digest(), log_.get_state().get_leases().get_digest());
 }
 
 TEST_F(BorderProgramTest, LeavesAPacketThatIsTooLargeToEncapsulateToTheStack) {

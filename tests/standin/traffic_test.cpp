@@ -157,18 +157,20 @@ TEST(RouterTest, MovesOnlyTheFlowsOfASilentBorder) {
     return borders;
   };
   router.handle_hello(0, link::HelloState::Up, 0ms);
-  router.handle_hello(1, link::HelloState::Up, 100ms);
-  router.handle_hello(2, link::HelloState::Up, 100ms);
-  const auto before = select_borders(299ms);
-  const auto after = select_borders(300ms);
+  router.handle_hello(1, link::HelloState::Up, 50ms);
+  router.handle_hello(2, link::HelloState::Up, 50ms);
+  const auto before = select_borders(69ms);
+  const auto after = select_borders(70ms);
   EXPECT_THAT(before, testing::IsSupersetOf({0U, 1U, 2U}));
   for (std::size_t index = 0; index < before.size(); ++index) {
     EXPECT_EQ(before[index] != after[index], before[index] == 0U);
   }
-  router.handle_hello(0, link::HelloState::PreferOthers, 350ms);
-  EXPECT_EQ(select_borders(350ms), after);
-  EXPECT_THAT(select_borders(400ms), testing::Each(0U));
-  EXPECT_THAT(select_borders(650ms), testing::Each(std::nullopt));
+  router.handle_hello(0, link::HelloState::PreferOthers, 100ms);
+  EXPECT_EQ(select_borders(100ms), after);
+  EXPECT_THAT(select_borders(120ms), testing::Each(0U));
+  EXPECT_EQ(select_borders(349ms), after);
+  EXPECT_THAT(select_borders(350ms), testing::Each(0U));
+  EXPECT_THAT(select_borders(400ms), testing::Each(std::nullopt));
 }
 
 }  // namespace

@@ -7,9 +7,11 @@
 namespace blocknat::sim {
 
 void Router::update_routes(Duration current_time) {
-  std::uint64_t borders = find_borders(link::HelloState::Up, current_time);
-  if (borders == 0) {
-    borders = find_borders(link::HelloState::PreferOthers, current_time);
+  std::uint64_t borders = 0;
+  for (const Duration timeout : {link::kHelloSuspicionTimeout, link::kHelloTimeout}) {
+    for (const auto state : {link::HelloState::Up, link::HelloState::PreferOthers}) {
+      borders = borders != 0 ? borders : find_borders(state, current_time - timeout);
+    }
   }
   if (std::exchange(routed_borders_, borders) == borders) {
     return;
@@ -35,11 +37,10 @@ std::optional<std::size_t> Router::select_border(const Packet& packet) const {
   return border_by_bucket_[hash % border_by_bucket_.size()];
 }
 
-std::uint64_t Router::find_borders(link::HelloState state, Duration current_time) const {
+std::uint64_t Router::find_borders(link::HelloState state, Duration min_hello_time) const {
   std::uint64_t borders = 0;
   for (std::size_t index = 0; index < borders_.size(); ++index) {
-    if (borders_[index].state == state &&
-        current_time < borders_[index].hello_time + link::kHelloTimeout) {
+    if (borders_[index].state == state && borders_[index].hello_time > min_hello_time) {
       borders |= std::uint64_t{1} << index;
     }
   }

@@ -32,7 +32,7 @@ class Router {
     Duration hello_time{};
   };
 
-  std::uint64_t find_borders(link::HelloState state, Duration current_time) const;
+  std::uint64_t find_borders(link::HelloState state, Duration min_hello_time) const;
 
   /// At most 64.
   std::vector<Neighbor> borders_;

@@ -14,6 +14,7 @@ namespace blocknat::border {
 /// packets, so a border that is killed, paused or hung is withdrawn. Thread-safe and without I/O.
 class BfdResponder {
  public:
+  static constexpr Duration kTickInterval = 50ms;
   /// The address of the TUN device, in a /29.
   static constexpr Ipv4Address kDeviceAddress{169, 254, 77, 1};
   static constexpr Ipv4Address kDeviceNetmask{255, 255, 255, 248};
@@ -33,7 +34,7 @@ class BfdResponder {
 
   void handle_packet(std::span<const std::uint8_t> packet, MonotonicTime current_time,
                      UplinkSink& sink);
-  /// Call it every 50 ms.
+  /// Call it every kTickInterval, and when `state` changes.
   void announce_state(link::HelloState state, MonotonicTime current_time, UplinkSink& sink);
 
  private:

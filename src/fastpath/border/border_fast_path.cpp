@@ -5,10 +5,14 @@
 #include <atomic>
 
 #include "fastpath/routes.h"
+#include "io/clock.h"
 #include "state/resources/underlay.h"
 
 namespace blocknat::fastpath {
 namespace {
+
+/// The program reads a clock that advances once per timer tick.
+constexpr Duration kCoarseClockLag = 20ms;
 
 alignas(8) constexpr std::uint8_t kObjectFile[] = {
 #include "border_program.o.inc"
@@ -29,15 +33,16 @@ Result<std::unique_ptr<BorderFastPath>> BorderFastPath::create(
   settings.tun_interface_index = tun_interface_index;
   settings.underlay_address = to_wire(options.underlay.address);
   settings.underlay_port = to_wire(options.underlay.port);
-  return std::unique_ptr<BorderFastPath>(new BorderFastPath(std::move(object), settings));
+  return std::unique_ptr<BorderFastPath>(new BorderFastPath(std::move(object), options));
 }
 
-BorderFastPath::BorderFastPath(BpfObject object, BorderSettings& settings)
+BorderFastPath::BorderFastPath(BpfObject object, const BorderFastPathOptions& options)
     : object_(std::move(object)),
-      settings_(settings),
-      leases_(HashMap(object_.get_map_descriptor("addresses")),
-              object_.get_array<LeaseSlot>("lease_slots"), settings.cluster_prefixes),
-      routes_(object_, settings) {}
+      settings_(object_.get_array<BorderSettings>("settings_map").front()),
+      hosts_(object_.get_array<HostEntry>("hosts"), options.underlay.address),
+      leases_(object_, hosts_),
+      routes_(object_, hosts_, options.pins),
+      predecessor_permit_end_time_(get_monotonic_time() + kPermitDuration + kCoarseClockLag) {}
 
 void BorderFastPath::mirror_changes(const ClusterState& state, const StateChanges& changes) {
   const LeaseMap& leases = state.get_leases();
@@ -63,10 +68,32 @@ void BorderFastPath::mirror_changes(const ClusterState& state, const StateChange
 
 void BorderFastPath::set_forwarding(bool is_forwarding) {
   is_forwarding_ = is_forwarding;
-  const std::uint32_t value = is_forwarding && leases_.is_complete() ? 1 : 0;
-  if (settings_.is_forwarding != value) {
-    std::atomic_ref(settings_.is_forwarding).store(value);
+  const MonotonicTime end_time = is_forwarding && leases_.count_missing_addresses() == 0
+                                     ? get_monotonic_time() + kPermitDuration
+                                     : MonotonicTime();
+  std::atomic_ref(settings_.permit_end_ns).store(end_time.time_since_epoch() / 1ns);
+  if (is_forwarding) {
+    routes_.start_attaching();
   }
+}
+
+void BorderFastPath::handle_timeout(const ClusterState& state) {
+  if (is_forwarding_) {
+    leases_.audit_addresses(state.get_leases());
+  }
+  set_forwarding(is_forwarding_);
+}
+
+bool BorderFastPath::has_predecessor() const {
+  return routes_.has_predecessor() && get_monotonic_time() < predecessor_permit_end_time_;
+}
+
+std::size_t BorderFastPath::count_failures() const {
+  return routes_.get_failure_count() + leases_.count_missing_addresses();
+}
+
+std::uint64_t BorderFastPath::get_drop_count() const {
+  return std::atomic_ref(settings_.drop_count).load();
 }
 
 void BorderFastPath::exclude_hosts(const ClusterState& state,
@@ -86,10 +113,8 @@ void BorderFastPath::mirror_nodes(const ClusterState& state) {
     underlay_addresses.emplace(member.underlay_address());
   }
   leases_.store_underlay_addresses(underlay_addresses);
-  std::erase_if(hosts, [this](const auto& host) {
-    return excluded_host_addresses_.contains(host.second.address);
-  });
-  routes_.set_hosts(hosts);
+  hosts_.set_hosts(hosts, excluded_host_addresses_);
+  routes_.refresh_hosts();
 }
 
 }  // namespace blocknat::fastpath

@@ -13,12 +13,19 @@ struct BorderFastPathOptions {
   /// Each block takes 16 bytes of kernel memory, allocated in advance. The default covers 4,161
   /// public addresses with 64-port blocks; further addresses stay in user space.
   std::uint32_t block_capacity = 1U << 22U;
+  /// Lets the program outlive this process.
+  std::optional<PinDirectory> pins;
 };
 
-/// Forwards a border's plain TCP and UDP packets inside the kernel. It forwards nothing until
-/// set_forwarding(true) (S9), and nothing after its process has died. Single-threaded.
+/// Forwards a border's plain TCP and UDP packets inside the kernel. Single-threaded.
+///
+/// The program forwards only under a permit, which set_forwarding(true) first grants (S9) and
+/// handle_timeout extends. After this process has died it thus forwards for kPermitDuration at
+/// most, while the router and the agents move to other borders or a successor replaces it.
 class BorderFastPath {
  public:
+  static constexpr Duration kPermitDuration = 3s;
+
   /// Fails if the kernel or this process's privileges do not permit a fast path.
   static Result<std::unique_ptr<BorderFastPath>> create(const BorderFastPathOptions& options);
 
@@ -27,20 +34,32 @@ class BorderFastPath {
   void set_forwarding(bool is_forwarding);
   /// Leaves the packets of the hosts at these underlay addresses to the daemon.
   void exclude_hosts(const ClusterState& state, const std::set<Ipv4Address>& host_addresses);
+  /// Extends the permit and audits part of the table. Call it every 50 ms.
+  void handle_timeout(const ClusterState& state);
 
+  /// Returns true while the program of an earlier process may forward under older leases. No fence
+  /// may count this border until then (S7).
+  bool has_predecessor() const;
+  /// Returns the number of attachments and addresses that are waiting for a retry.
+  std::size_t count_failures() const;
+  std::uint64_t get_drop_count() const;
   const KernelLeaseTable& get_leases() const { return leases_; }
   const BpfObject& get_object() const { return object_; }
 
  private:
-  BorderFastPath(BpfObject object, BorderSettings& settings);
+  BorderFastPath(BpfObject object, const BorderFastPathOptions& options);
   void mirror_nodes(const ClusterState& state);
 
   BpfObject object_;
   BorderSettings& settings_;
+  KernelHostTable hosts_;
   KernelLeaseTable leases_;
   RouteMirror routes_;
   std::set<Ipv4Address> excluded_host_addresses_;
   bool is_forwarding_ = false;
+  /// The caller holds the lock of the data directory, so a predecessor had died before this object
+  /// was created.
+  MonotonicTime predecessor_permit_end_time_;
 };
 
 }  // namespace blocknat::fastpath

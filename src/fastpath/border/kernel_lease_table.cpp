@@ -4,27 +4,34 @@
 #include <atomic>
 #include <bit>
 
-#include "fastpath/routes.h"
-
 namespace blocknat::fastpath {
 namespace {
 
-void store_slot(LeaseSlot& slot, const Block& block) {
-  const bool is_leased = block.state == BlockState::Leased;
-  std::atomic_ref(slot.host_id)
-      .store(is_leased ? block.host_id.get_value() : 0, std::memory_order_relaxed);
-  std::atomic_ref(slot.lease_id)
-      .store(is_leased ? block.lease_id.get_value() : 0, std::memory_order_release);
+static_assert(kFirstSlotPort == kFirstLeasedPort);
+
+constexpr std::size_t kAddressesPerAudit = 2;
+
+BlockKey get_block_key(Ipv4Address address, std::uint32_t block_shift, std::size_t index) {
+  return {address, static_cast<std::uint16_t>(kFirstSlotPort + (index << block_shift))};
 }
 
-std::size_t get_slot_count(const AddressEntry& entry) {
-  return entry.block_shift == 0 ? 0 : kLeasedPortsPerAddress >> entry.block_shift;
+std::uint64_t hash_slot(BlockKey key, const LeaseSlot& slot) {
+  return slot.lease_id == 0 ? 0
+                            : compute_lease_hash(key, LeaseId(slot.lease_id), HostId(slot.host_id));
 }
 
 }  // namespace
 
+KernelLeaseTable::KernelLeaseTable(const BpfObject& object, const KernelHostTable& hosts)
+    : hosts_(hosts),
+      address_table_(object.get_array<AddressEntry>("addresses")),
+      slots_(object.get_array<LeaseSlot>("lease_slots")),
+      cluster_prefixes_(object.get_array<BorderSettings>("settings_map").front().cluster_prefixes) {
+}
+
 void KernelLeaseTable::store_leases(const LeaseMap& leases) {
-  for (const auto previous_entries = entries_; const auto& [address, entry] : previous_entries) {
+  for (auto entry = public_addresses_.begin(); entry != public_addresses_.end();) {
+    const Ipv4Address address = (entry++)->first;
     if (leases.find_address(address) == nullptr) {
       store_address(address, nullptr);
     }
@@ -34,36 +41,37 @@ void KernelLeaseTable::store_leases(const LeaseMap& leases) {
   }
 }
 
-void KernelLeaseTable::store_address(Ipv4Address address, const AddressBlocks* blocks) {
-  const auto existing = entries_.find(address);
-  if (existing != entries_.end() &&
-      (blocks == nullptr || blocks->blocks.size() != get_slot_count(existing->second))) {
-    if (get_slot_count(existing->second) != 0) {
-      free_entries_.push_back(existing->second);
+std::size_t KernelLeaseTable::store_address(Ipv4Address address, const AddressBlocks* blocks) {
+  if (const auto existing = public_addresses_.find(address);
+      existing != public_addresses_.end() &&
+      (blocks == nullptr || blocks->blocks.size() != existing->second.slots.size())) {
+    const PublicAddress& entry = existing->second;
+    for (std::size_t index = 0; index < entry.slots.size(); ++index) {
+      store_slot(entry.slots[index], get_block_key(address, entry.block_shift, index), {});
     }
-    entries_.erase(existing);
-    publish_address(address);
+    if (entry.excluded_slots.empty()) {
+      free_ranges_.push_back(entry.slots);
+    }
+    public_addresses_.erase(existing);
   }
-  if (blocks == nullptr) {
-    return;
+  std::size_t change_count = 0;
+  if (blocks != nullptr) {
+    PublicAddress& entry = public_addresses_[address];
+    if (entry.slots.empty()) {
+      allocate_slots(*blocks, entry);
+    }
+    for (std::size_t index = 0; index < entry.slots.size(); ++index) {
+      change_count +=
+          store_slot(entry.slots[index], blocks->get_key(index), blocks->blocks[index]) ? 1 : 0;
+    }
   }
-  const auto [position, is_new] = entries_.try_emplace(address);
-  AddressEntry& entry = position->second;
-  if (is_new) {
-    entry = allocate_slots(blocks->block_size);
-  }
-  for (std::size_t index = 0; index < get_slot_count(entry); ++index) {
-    store_slot(slots_[entry.first_slot_index + index], blocks->blocks[index]);
-  }
-  if (is_new) {
-    publish_address(address);
-  }
+  return change_count + (publish_address(address) ? 1 : 0);
 }
 
 void KernelLeaseTable::store_block(BlockKey key, const Block& block) {
-  if (const auto position = entries_.find(key.address);
-      position != entries_.end() && position->second.has_slot(key.first_port)) {
-    store_slot(slots_[position->second.get_slot_index(key.first_port)], block);
+  if (const auto entry = public_addresses_.find(key.address); entry != public_addresses_.end()) {
+    const PublicAddress& address = entry->second;
+    store_slot(address.slots[(key.first_port - kFirstSlotPort) >> address.block_shift], key, block);
   }
 }
 
@@ -77,38 +85,103 @@ void KernelLeaseTable::store_underlay_addresses(const std::set<Ipv4Address>& add
   }
 }
 
+void KernelLeaseTable::audit_addresses(const LeaseMap& leases) {
+  for (const Ipv4Address address : std::exchange(missing_addresses_, {})) {
+    publish_address(address);
+  }
+  std::size_t repair_count = 0;
+  for (std::size_t step = 0; step < kAddressesPerAudit && !public_addresses_.empty(); ++step) {
+    const auto next = public_addresses_.upper_bound(last_audited_address_);
+    last_audited_address_ =
+        (next == public_addresses_.end() ? public_addresses_.begin() : next)->first;
+    repair_count +=
+        store_address(last_audited_address_, leases.find_address(last_audited_address_));
+  }
+  if (repair_count != 0) {
+    repair_count_ += repair_count;
+    recompute_digest();
+  }
+}
+
 std::size_t KernelLeaseTable::count_excluded_addresses() const {
-  return std::ranges::count_if(entries_,
-                               [](const auto& entry) { return get_slot_count(entry.second) == 0; });
+  return std::ranges::count_if(
+      public_addresses_, [](const auto& entry) { return !entry.second.excluded_slots.empty(); });
 }
 
-AddressEntry KernelLeaseTable::allocate_slots(std::uint32_t block_size) {
-  AddressEntry entry{used_slot_count_, kFirstLeasedPort,
-                     static_cast<std::uint16_t>(std::countr_zero(block_size))};
-  if (const auto free_entry =
-          std::ranges::find(free_entries_, entry.block_shift, &AddressEntry::block_shift);
-      free_entry != free_entries_.end()) {
-    entry = *free_entry;
-    free_entries_.erase(free_entry);
-    return entry;
+void KernelLeaseTable::allocate_slots(const AddressBlocks& blocks, PublicAddress& entry) {
+  const std::size_t slot_count = blocks.blocks.size();
+  entry.block_shift = std::countr_zero(blocks.block_size);
+  const auto free_range = std::ranges::find_if(
+      free_ranges_, [=](std::span<LeaseSlot> range) { return range.size() == slot_count; });
+  if (free_range != free_ranges_.end()) {
+    entry.slots = *free_range;
+    free_ranges_.erase(free_range);
+  } else if (used_slot_count_ + slot_count <= slots_.size()) {
+    entry.slots = slots_.subspan(used_slot_count_, slot_count);
+    used_slot_count_ += slot_count;
+  } else {
+    entry.excluded_slots.resize(slot_count);
+    entry.slots = entry.excluded_slots;
   }
-  if (used_slot_count_ + get_slot_count(entry) > slots_.size()) {
-    return {};
-  }
-  used_slot_count_ += get_slot_count(entry);
-  return entry;
 }
 
-void KernelLeaseTable::publish_address(Ipv4Address address) {
-  const auto position = entries_.find(address);
-  if (position == entries_.end() && !underlay_addresses_.contains(address)) {
-    address_map_.erase_key(to_wire(address).raw);
-    return;
+bool KernelLeaseTable::store_slot(LeaseSlot& slot, BlockKey key, const Block& block) {
+  const LeaseSlot expected = block.state == BlockState::Leased
+                                 ? LeaseSlot{block.lease_id.get_value(), block.host_id.get_value(),
+                                             hosts_.get_index(block.host_id)}
+                                 : LeaseSlot{};
+  if (slot.lease_id == expected.lease_id && slot.host_id == expected.host_id &&
+      slot.host_index == expected.host_index) {
+    return false;
   }
-  const AddressEntry entry = position != entries_.end() ? position->second : AddressEntry{};
-  is_complete_ &= address_map_.store_value(to_wire(address).raw, &entry);
-  // A prefix is never removed: a stale one costs only a hash lookup.
-  cluster_prefixes_.insert(address.get_value());
+  digest_ ^= hash_slot(key, slot) ^ hash_slot(key, expected);
+  std::atomic_ref(slot.host_index).store(expected.host_index, std::memory_order_relaxed);
+  std::atomic_ref(slot.host_id).store(expected.host_id, std::memory_order_relaxed);
+  std::atomic_ref(slot.lease_id).store(expected.lease_id, std::memory_order_release);
+  return true;
+}
+
+bool KernelLeaseTable::publish_address(Ipv4Address address) {
+  const std::uint32_t value = address.get_value();
+  const auto found = public_addresses_.find(address);
+  AddressEntry expected{};
+  if (found != public_addresses_.end() && found->second.excluded_slots.empty()) {
+    const auto first_slot_index =
+        static_cast<std::uint32_t>(found->second.slots.data() - slots_.data());
+    expected = AddressEntry::create(value, first_slot_index, found->second.block_shift);
+  } else if (found != public_addresses_.end() || underlay_addresses_.contains(address)) {
+    expected = AddressEntry::create(value, /*first_slot_index=*/0, /*block_shift=*/0);
+  }
+  AddressEntry* stored = nullptr;
+  for (std::uint32_t probe_index = 0; probe_index < kAddressProbeCount; ++probe_index) {
+    AddressEntry& candidate = address_table_[get_address_index(value, probe_index)];
+    if (candidate.get_address() == value) {
+      stored = &candidate;
+      break;
+    }
+    if (candidate.word == 0 && stored == nullptr) {
+      stored = &candidate;
+    }
+  }
+  if (stored == nullptr && expected.word != 0) {
+    missing_addresses_.insert(address);
+  }
+  if (stored == nullptr || stored->word == expected.word) {
+    return false;
+  }
+  // A prefix is never removed: a stale one costs only a lookup.
+  cluster_prefixes_.insert(value);
+  std::atomic_ref(stored->word).store(expected.word, std::memory_order_release);
+  return true;
+}
+
+void KernelLeaseTable::recompute_digest() {
+  digest_ = 0;
+  for (const auto& [address, entry] : public_addresses_) {
+    for (std::size_t index = 0; index < entry.slots.size(); ++index) {
+      digest_ ^= hash_slot(get_block_key(address, entry.block_shift, index), entry.slots[index]);
+    }
+  }
 }
 
 }  // namespace blocknat::fastpath

@@ -1,47 +1,73 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <set>
 
+#include "fastpath/border/kernel_host_table.h"
 #include "fastpath/bpf/border_maps.h"
 #include "fastpath/bpf_object.h"
 #include "state/lease_map.h"
 
 namespace blocknat::fastpath {
 
-/// The border program's copy of the lease map. Storing a block makes no system call. An address
-/// whose slots do not fit is left to user space.
+/// The border program's copy of the lease map. An address whose slots do not fit is left to user
+/// space.
 class KernelLeaseTable {
  public:
-  KernelLeaseTable(HashMap address_map, std::span<LeaseSlot> slots, PrefixSet& cluster_prefixes)
-      : address_map_(address_map), slots_(slots), cluster_prefixes_(cluster_prefixes) {}
+  /// Both arguments outlive the table. `hosts` is updated before the leases of a new host.
+  KernelLeaseTable(const BpfObject& object, const KernelHostTable& hosts);
 
   /// Replaces every public address.
   void store_leases(const LeaseMap& leases);
-  /// Replaces the blocks of `address`, or removes it if `blocks` is null.
-  void store_address(Ipv4Address address, const AddressBlocks* blocks);
+  /// Replaces the blocks of `address`, or removes it if `blocks` is null. Returns the number of
+  /// slots and entries that changed.
+  std::size_t store_address(Ipv4Address address, const AddressBlocks* blocks);
   void store_block(BlockKey key, const Block& block);
   /// Replaces the addresses that VMs must not reach.
   void store_underlay_addresses(const std::set<Ipv4Address>& addresses);
 
-  /// Returns false once an address could not be stored. The program would not filter it.
-  bool is_complete() const { return is_complete_; }
+  /// Compares the next few addresses with `leases` and repairs them, and retries the addresses that
+  /// could not be stored. Repeated calls cycle through the table.
+  void audit_addresses(const LeaseMap& leases);
 
-  /// Returns the number of public addresses that have no slots.
+  /// Computed from the slots. It equals LeaseMap::get_digest when the table is correct.
+  std::uint64_t get_digest() const { return digest_; }
+  /// Returns the number of slots and entries that audits have found to be wrong.
+  std::uint64_t get_repair_count() const { return repair_count_; }
+  /// Returns the number of addresses for which the address table has no room. The program would not
+  /// filter them.
+  std::size_t count_missing_addresses() const { return missing_addresses_.size(); }
+  /// Returns the number of public addresses that have no slots in the kernel.
   std::size_t count_excluded_addresses() const;
 
  private:
-  AddressEntry allocate_slots(std::uint32_t block_size);
-  void publish_address(Ipv4Address address);
+  struct PublicAddress {
+    std::uint32_t block_shift = 0;
+    /// Part of `slots_`, or all of `excluded_slots`.
+    std::span<LeaseSlot> slots;
+    /// Keeps an address that the program does not serve in the digest.
+    std::vector<LeaseSlot> excluded_slots;
+  };
 
-  HashMap address_map_;
+  void allocate_slots(const AddressBlocks& blocks, PublicAddress& entry);
+  /// Returns whether the slot changed.
+  bool store_slot(LeaseSlot& slot, BlockKey key, const Block& block);
+  /// Returns whether the program's entry changed.
+  bool publish_address(Ipv4Address address);
+  void recompute_digest();
+
+  const KernelHostTable& hosts_;
+  std::span<AddressEntry> address_table_;
   std::span<LeaseSlot> slots_;
   PrefixSet& cluster_prefixes_;
-  boost::unordered_flat_map<Ipv4Address, AddressEntry> entries_;
+  std::map<Ipv4Address, PublicAddress> public_addresses_;
   std::set<Ipv4Address> underlay_addresses_;
-  std::vector<AddressEntry> free_entries_;
-  std::uint32_t used_slot_count_ = 0;
-  bool is_complete_ = true;
+  std::set<Ipv4Address> missing_addresses_;
+  std::vector<std::span<LeaseSlot>> free_ranges_;
+  std::size_t used_slot_count_ = 0;
+  std::uint64_t digest_ = 0;
+  std::uint64_t repair_count_ = 0;
+  Ipv4Address last_audited_address_;
 };
 
 }  // namespace blocknat::fastpath

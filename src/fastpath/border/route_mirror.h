@@ -1,57 +1,54 @@
 #pragma once
 
-#include <mutex>
+#include <atomic>
 
-#include "base/address.h"
-#include "base/ids.h"
 #include "fastpath/attachments.h"
-#include "fastpath/bpf/border_maps.h"
+#include "fastpath/border/kernel_host_table.h"
 #include "fastpath/bpf_object.h"
-#include "fastpath/polling_thread.h"
+#include "fastpath/route_watcher.h"
 
 namespace blocknat::fastpath {
 
-/// Keeps the border program attached to every Ethernet interface that has an IPv4 address, and its
-/// next hops equal to the kernel's. It polls on its own thread, so the control loop never waits
-/// for netlink.
+/// Keeps the border program's next hops equal to the kernel's, and the program attached to every
+/// Ethernet interface that has an IPv4 address or route. It works on its own thread, so the control
+/// loop never waits for netlink.
 class RouteMirror {
  public:
-  /// Both arguments outlive the mirror.
-  RouteMirror(const BpfObject& object, BorderSettings& settings);
+  /// `object` and `hosts` outlive the mirror.
+  RouteMirror(const BpfObject& object, KernelHostTable& hosts,
+              const std::optional<PinDirectory>& pins);
 
-  /// When this returns, the program knows no host or endpoint other than these.
-  void set_hosts(const std::map<HostId, Endpoint>& hosts);
-
+  /// Resolves the hosts that have been added or moved.
+  void refresh_hosts() { watcher_.request_call(); }
   /// Sets the source address with which outbound routes are looked up.
   void set_public_address(Ipv4Address address);
+  /// Attaches the program, in place of a predecessor's, as soon as it has its routes.
+  void start_attaching();
+
+  /// Returns false once no program of an earlier process is running.
+  bool has_predecessor() const { return has_predecessor_; }
+  std::size_t get_failure_count() const { return attachments_.get_failure_count(); }
 
  private:
-  struct Host {
-    Endpoint endpoint;
-    /// Zero if the program does not know the host.
-    TunnelRoute stored_route{};
-  };
-
-  Duration refresh_all();
+  void apply_changes(const RouteChanges& changes);
+  void refresh_uplinks(const RouteChanges& changes, RouteResolver& resolver);
   void refresh_attachments();
-  void refresh_uplinks(Ipv4Address public_address);
-  void refresh_hosts(std::size_t host_count);
-  /// Refreshes the host after `last_host_id_`, and returns true if its route changed.
-  bool refresh_next_host();
 
   BorderSettings& settings_;
   int program_descriptor_;
-  HashMap host_map_;
+  KernelHostTable& hosts_;
+  std::atomic<Ipv4Address> public_address_;
+  std::atomic<bool> should_attach_ = false;
+  std::atomic<bool> has_predecessor_;
+
+  // Only the watcher's thread uses these.
+  Ipv4Address uplink_source_;
+  std::array<Neighbor, kUplinkCount> uplink_neighbors_;
+  std::set<unsigned> routed_interfaces_;
+  std::optional<std::set<unsigned>> attached_interfaces_;
+
   Attachments attachments_;
-  std::vector<unsigned> interface_indexes_;
-  HostId last_host_id_;
-
-  std::mutex mutex_;
-
-  std::map<HostId, Host> hosts_;
-  Ipv4Address public_address_;
-
-  PollingThread thread_;
+  RouteWatcher watcher_;
 };
 
 }  // namespace blocknat::fastpath

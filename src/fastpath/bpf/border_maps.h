@@ -1,12 +1,19 @@
 #pragma once
 
 // Layout of the border program's maps. Freestanding: shared by the program and the daemon.
+//
+// All are arrays that the daemon maps into its memory, so no update needs a system call or can
+// fail.
 
 #include "fastpath/bpf/common_maps.h"
 
 namespace blocknat::fastpath {
 
 inline constexpr uint32_t kUplinkCount = 16;
+inline constexpr uint32_t kHostCapacity = 65536;
+inline constexpr uint32_t kAddressTableSize = 1U << 18U;
+inline constexpr uint32_t kAddressProbeCount = 8;
+inline constexpr uint32_t kFirstSlotPort = 1024;
 
 /// A set of /16 prefixes. Addresses are in host byte order.
 struct PrefixSet {
@@ -22,8 +29,9 @@ struct PrefixSet {
 };
 
 struct BorderSettings {
-  /// 0 until the border has caught up (S9).
-  uint32_t is_forwarding;
+  /// The program forwards until this time of CLOCK_MONOTONIC, which the daemon keeps extending. It
+  /// is 0 until the border has caught up (S9).
+  uint64_t permit_end_ns;
   /// Outbound packets are routed as if they had come from this TUN device.
   uint32_t tun_interface_index;
   BigEndian<uint32_t> underlay_address;
@@ -34,27 +42,53 @@ struct BorderSettings {
   PrefixSet cluster_prefixes;
   /// The prefixes that overlap a route other than a default route.
   PrefixSet routed_prefixes;
+  /// The packets whose tunnel headers the program could not add or remove.
+  uint64_t drop_count;
 };
 
-/// A public or underlay address. No outbound packet to one is forwarded by the program.
+/// A public or underlay address. No outbound packet to one is forwarded by the program. The entry
+/// is read and written as one word, which is 0 if it is unused.
 struct AddressEntry {
-  /// The slot of `first_port`.
-  uint32_t first_slot_index;
-  uint16_t first_port;
-  /// log2 of the block size, or 0 if the address has no slots.
-  uint16_t block_shift;
+  uint64_t word;
 
-  constexpr bool has_slot(uint32_t port) const { return block_shift != 0 && port >= first_port; }
+  /// `block_shift` is log2 of the block size, or 0 if the address has no slots.
+  static constexpr AddressEntry create(uint32_t address, uint32_t first_slot_index,
+                                       uint32_t block_shift) {
+    return {uint64_t{address} << 32U | first_slot_index << 5U | block_shift};
+  }
+
+  constexpr uint32_t get_address() const { return word >> 32U; }
+  constexpr uint32_t get_block_shift() const { return word & 31U; }
+  constexpr bool has_slot(uint32_t port) const {
+    return get_block_shift() != 0 && port >= kFirstSlotPort;
+  }
   constexpr uint32_t get_slot_index(uint32_t port) const {
-    return first_slot_index + ((port - first_port) >> block_shift);
+    return (static_cast<uint32_t>(word) >> 5U) + ((port - kFirstSlotPort) >> get_block_shift());
   }
 };
+
+/// Returns one of the kAddressProbeCount indexes at which `address` can be stored. The addresses of
+/// a /24 prefix are adjacent, so a region's entries fill few cache lines.
+constexpr uint32_t get_address_index(uint32_t address, uint32_t probe_index) {
+  const uint64_t key =
+      (uint64_t{address >> 8U} * kAddressProbeCount + probe_index) * 0x9e3779b97f4a7c15ULL;
+  return (((key ^ key >> 32U) * 0xbf58476d1ce4e5b9ULL >> 40U) + address) % kAddressTableSize;
+}
 
 /// Like border::BlockSlot, it can be read torn, which yields a pair that no agent holds (S5).
 struct LeaseSlot {
   uint64_t lease_id;
   /// 0 unless the block is leased.
   uint32_t host_id;
+  /// The holder's HostEntry, provided that it has the same `host_id`.
+  uint32_t host_index;
 };
+
+struct HostEntry {
+  /// 0 if the entry is unused, or if the daemon forwards the host's packets.
+  uint32_t host_id;
+  TunnelRoute route;
+};
+static_assert(sizeof(HostEntry) == 32);
 
 }  // namespace blocknat::fastpath

@@ -9,9 +9,8 @@ using namespace blocknat;
 using namespace blocknat::fastpath;
 
 BLOCKNAT_BPF_MAP(settings_map, BPF_MAP_TYPE_ARRAY, BorderSettings, 1, BPF_F_MMAPABLE);
-BLOCKNAT_BPF_MAP(addresses, BPF_MAP_TYPE_HASH, AddressEntry, 65536, BPF_F_NO_PREALLOC);
-// Keyed by host ID.
-BLOCKNAT_BPF_MAP(hosts, BPF_MAP_TYPE_HASH, TunnelRoute, 65536, BPF_F_NO_PREALLOC);
+BLOCKNAT_BPF_MAP(addresses, BPF_MAP_TYPE_ARRAY, AddressEntry, kAddressTableSize, BPF_F_MMAPABLE);
+BLOCKNAT_BPF_MAP(hosts, BPF_MAP_TYPE_ARRAY, HostEntry, kHostCapacity, BPF_F_MMAPABLE);
 // The daemon sets its capacity.
 BLOCKNAT_BPF_MAP(lease_slots, BPF_MAP_TYPE_ARRAY, LeaseSlot, 1, BPF_F_MMAPABLE);
 
@@ -20,34 +19,60 @@ namespace {
 /// The `pkt_type` of a frame that is addressed to the receiving interface.
 constexpr uint32_t kPacketHost = 0;
 
-const LeaseSlot* find_slot(BigEndian<uint32_t> address, BigEndian<uint16_t> port) {
-  const AddressEntry* entry = find_element(addresses, address.raw);
-  if (entry == nullptr || !entry->has_slot(port.get())) {
-    return nullptr;
+/// Returns an unused entry if `address` is neither a public nor an underlay address.
+AddressEntry find_address(uint32_t address) {
+  for (uint32_t probe_index = 0; probe_index < kAddressProbeCount; ++probe_index) {
+    const volatile AddressEntry* stored =
+        find_element(addresses, get_address_index(address, probe_index));
+    const AddressEntry entry{stored != nullptr ? stored->word : 0};
+    if (entry.get_address() == address) {
+      return entry;
+    }
   }
-  return find_element(lease_slots, entry->get_slot_index(port.get()));
+  return {};
+}
+
+struct Holder {
+  tunnel::DataHeader header;
+  /// Null unless the block is leased to a host that the program serves.
+  const TunnelRoute* route;
+};
+
+Holder find_holder(BigEndian<uint32_t> address, BigEndian<uint16_t> port) {
+  const AddressEntry entry = find_address(address.get());
+  const volatile LeaseSlot* slot = entry.has_slot(port.get())
+                                       ? find_element(lease_slots, entry.get_slot_index(port.get()))
+                                       : nullptr;
+  if (slot == nullptr) {
+    return {};
+  }
+  const uint32_t host_id = slot->host_id;
+  const HostEntry* host = find_element(hosts, slot->host_index);
+  if (host == nullptr || host_id == 0 || host->host_id != host_id) {
+    return {};
+  }
+  return {tunnel::make_data_header(host_id, slot->lease_id), &host->route};
 }
 
 /// Returns false for a destination that the daemon hairpins or refuses.
-bool is_external_destination(const BorderSettings& settings, BigEndian<uint32_t> address) {
-  return is_public_unicast(address.get()) && (!settings.cluster_prefixes.contains(address.get()) ||
-                                              find_element(addresses, address.raw) == nullptr);
+bool is_external_destination(const BorderSettings& settings, uint32_t address) {
+  return is_public_unicast(address) &&
+         (!settings.cluster_prefixes.contains(address) || find_address(address).word == 0);
 }
 
 /// Returns true if the packet's block is leased under the frame's lease ID to its sender (S5).
 bool is_sent_by_holder(const TunnelHeaders& outer, const PacketHeaders& packet) {
-  const LeaseSlot* slot = find_slot(packet.ip.source, packet.udp.source_port);
-  const TunnelRoute* host = find_element(hosts, outer.data.get_host_id());
-  return slot != nullptr && slot->lease_id == outer.data.get_lease_id() &&
-         slot->host_id == outer.data.get_host_id() && host != nullptr &&
-         host->address.raw == outer.ip.source.raw;
+  const Holder holder = find_holder(packet.ip.source, packet.udp.source_port);
+  return holder.route != nullptr && holder.header.lease_id == outer.data.lease_id &&
+         holder.header.host_id == outer.data.host_id &&
+         holder.route->address.raw == outer.ip.source.raw;
 }
 
 int forward_outbound(__sk_buff& buffer, const BorderSettings& settings,
                      const TunnelHeaders& outer) {
   PacketHeaders* packet = find_plain_packet(buffer, kInnerPacketOffset);
   if (packet == nullptr || !is_sent_by_holder(outer, *packet) ||
-      !is_external_destination(settings, packet->ip.destination)) {
+      !is_external_destination(settings, packet->ip.destination.get())) {
     return kContinue;
   }
   const NextHop& uplink =
@@ -71,12 +96,8 @@ int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
   if (packet == nullptr || !is_public_unicast(packet->ip.source.get())) {
     return kContinue;
   }
-  const volatile LeaseSlot* slot = find_slot(packet->ip.destination, packet->udp.destination_port);
-  if (slot == nullptr) {
-    return kContinue;
-  }
-  const tunnel::DataHeader data = tunnel::make_data_header(slot->host_id, slot->lease_id);
-  const TunnelRoute* host = find_element(hosts, data.get_host_id());
+  const Holder holder = find_holder(packet->ip.destination, packet->udp.destination_port);
+  const TunnelRoute* host = holder.route;
   if (host == nullptr ||
       !can_encapsulate(packet->ip, get_wire_size(buffer, kEthernetHeaderSize, packet->ip), *host)) {
     return kContinue;
@@ -85,7 +106,7 @@ int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
   count_packet(&Counters::inbound, length);
   finish_forwarding(packet->ip);
   return encapsulate(buffer, length, settings.underlay_address, *host,
-                     hash_packet(packet->ip, packet->udp), data)
+                     hash_packet(packet->ip, packet->udp), holder.header)
              ? send_to_next_hop(buffer, host->next_hop)
              : kDrop;
 }
@@ -95,13 +116,18 @@ int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
 /// Runs on the packets that arrive from the underlay or the router.
 BLOCKNAT_TC_PROGRAM int forward_packet(__sk_buff* context) {
   __sk_buff& buffer = *context;
-  const BorderSettings* settings = find_element(settings_map, 0);
-  if (settings == nullptr || settings->is_forwarding == 0 || buffer.pkt_type != kPacketHost ||
+  BorderSettings* settings = find_element(settings_map, 0);
+  if (settings == nullptr || buffer.pkt_type != kPacketHost ||
+      call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >= settings->permit_end_ns ||
       !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
     return kContinue;
   }
   const TunnelHeaders* outer =
       find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
-  return outer != nullptr ? forward_outbound(buffer, *settings, *outer)
-                          : forward_inbound(buffer, *settings);
+  const int verdict = outer != nullptr ? forward_outbound(buffer, *settings, *outer)
+                                       : forward_inbound(buffer, *settings);
+  if (verdict == kDrop) {
+    __atomic_fetch_add(&settings->drop_count, 1, __ATOMIC_SEQ_CST);
+  }
+  return verdict;
 }

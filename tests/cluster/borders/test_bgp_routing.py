@@ -1,35 +1,15 @@
 """Borders behind a router that learns multipath routes from BIRD over BGP with BFD."""
 
 import json
-import shutil
 import time
 
 import pytest
 
 from border_checks import assert_border_errors_reach_vm, expect_reply_gap, has_condition
+from border_routing import ALL_BORDERS, BIRD, list_next_hops, run_bird, wait_for_next_hops
 from dev_cluster import wait_until
-from repository import REPOSITORY_DIRECTORY
-
-BIRD = shutil.which("bird", path="/usr/sbin:/usr/local/sbin")
-BIRD_DIRECTORY = REPOSITORY_DIRECTORY / "deploy/bird"
-ALL_BORDERS = {0, 1, 2}
 
 pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
-
-ROUTER_CONFIG = """
-router id 198.51.100.254;
-protocol device {}
-protocol kernel { ipv4 { export where source = RTS_BGP; }; merge paths on; }
-protocol static { ipv4; route 0.0.0.0/0 unreachable; }
-protocol bfd { interface "*" { interval 60 ms; multiplier 5; }; }
-template bgp borders {
-  local as 65000;
-  bfd on;
-  connect delay time 1;
-  error wait time 1, 2;
-  ipv4 { import all; export where source = RTS_STATIC; };
-}
-""" + "".join(f"protocol bgp from borders {{ neighbor 192.0.2.{4 * index + 2} as 65001; }}\n" for index in ALL_BORDERS)
 
 # A BFD packet starts at bit 64 of its UDP datagram. Diagnostic 1 is "detection time expired", and state 3 is Up.
 BFD_LOSS_RULES = """
@@ -42,45 +22,12 @@ table ip bfd {
 """
 
 
-def start_bird(cluster, namespace, config):
-    config_path = cluster.directory / f"{namespace}.conf"
-    config_path.write_text(config)
-    # The socket path is relative, because a Unix socket's path is limited to 107 bytes.
-    return cluster.spawn_in(namespace, BIRD, "-f", "-c", config_path, "-s", f"{namespace}.ctl", cwd=cluster.directory)
-
-
-def make_border_config(index):
-    """Returns the shipped example with the addresses of border `index`."""
-    return ((BIRD_DIRECTORY / "bird.conf.example").read_text()
-            .replace("192.0.2.1;", f"192.0.2.{4 * index + 1};").replace("192.0.2.2;", f"192.0.2.{4 * index + 2};"))
-
-
-def list_next_hops(cluster):
-    """Returns the indexes of the borders in the router's kernel route to the public addresses."""
-    routes = json.loads(cluster.run_in("router", "ip", "-json", "route", "show", "203.0.113.0/24").stdout)
-    return {int(hop["dev"].removeprefix("border")) for route in routes for hop in route.get("nexthops", [route])}
-
-
-def wait_for_next_hops(cluster, expected):
-    wait_until(lambda: list_next_hops(cluster) == expected, description=f"next hops {expected}")
-
-
 @pytest.fixture
 def bgp_cluster(create_cluster):
     cluster = create_cluster().start("--borders", len(ALL_BORDERS), "--external-routing",
                                      "--border-argument=--workers=2")
-    shutil.copy(BIRD_DIRECTORY / "blocknat.conf", cluster.directory)
-    daemons = [start_bird(cluster, "router", ROUTER_CONFIG)]
-    for index in ALL_BORDERS:
-        # Every route of a border comes from BIRD.
-        cluster.run_in(f"border-{index}", "sh", "-ec", "ip route delete default; ip rule delete iif uplink")
-        daemons.append(start_bird(cluster, f"border-{index}", make_border_config(index)))
-    wait_for_next_hops(cluster, ALL_BORDERS)
-    yield cluster
-    for daemon in daemons:
-        assert daemon.poll() is None, "BIRD has exited"
-        daemon.kill()
-        daemon.wait()
+    with run_bird(cluster):
+        yield cluster
 
 
 @pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("kill", "start")])

@@ -6,8 +6,8 @@ import shutil
 import pytest
 
 from api_session import ApiSession
+from border_routing import BIRD, BIRD_DIRECTORY, ROUTER_CONFIG, make_border_config, start_bird
 from dev_cluster import wait_until
-from test_bgp_routing import BIRD, BIRD_DIRECTORY, ROUTER_CONFIG, make_border_config, start_bird
 
 pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
 BORDER_NAMES = ["border-0", "border-1", "border-2"]

@@ -267,11 +267,10 @@ def test_reply_arrives_if_its_complete_checksum_equals_a_partial_one(start_clust
     wait_until(exchange_in_kernel)
 
 
-@pytest.mark.parametrize("node_name", ["host-0", "border-0"])
-def test_dead_daemon_forwards_nothing(start_cluster, node_name):
+def test_dead_daemon_forwards_nothing(start_cluster):
     cluster = start_cluster()
     flow = UdpFlow(cluster)
-    cluster.run_cli("dev", "kill", node_name)
+    cluster.run_cli("dev", "kill", "host-0")
     assert flow.count_open_directions() == 0
 
 

@@ -1,3 +1,4 @@
+#include "border/forwarding/looped_probe.h"
 #include "io/clock.h"
 #include "sim/standin/processes/participants/traffic_worker.h"
 #include "sim/standin/traffic/internet_servers.h"
@@ -54,13 +55,24 @@ class InternetWorker final : public TrafficWorker {
     const std::size_t border_index = border - borders_.begin();
     link::RecordReader reader(datagram.bytes);
     for (link::Record record; reader.read_record(record);) {
-      if (record.kind == link::RecordKind::Packet) {
+      if (border::is_looped_probe(record.packet)) [[unlikely]] {
+        loop_probe(record.packet);
+      } else if (record.kind == link::RecordKind::Packet) {
         receive_packet(record.packet, statistics_.borders[border_index]);
       } else if (record.kind == link::RecordKind::Hello) {
         router_.handle_hello(border_index, record.get_hello_state(),
                              get_monotonic_time().time_since_epoch());
         link::append_hello(bundler_, datagram.peer, link::HelloState::Up);
       }
+    }
+  }
+
+  /// Routes a packet for a public address back to the borders.
+  void loop_probe(std::span<const std::uint8_t> bytes) {
+    const auto& probe = view_header<border::LoopedProbe>(bytes.data());
+    const Endpoint source{Ipv4Address(probe.ip.source.get()), probe.udp.source_port.get()};
+    if (const std::optional<std::size_t> index = router_.select_border({.source = source})) {
+      std::ranges::copy(bytes, link::append_packet(bundler_, borders_[*index], 0, bytes.size()));
     }
   }
 

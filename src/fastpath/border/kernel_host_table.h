@@ -1,0 +1,45 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <mutex>
+#include <span>
+
+#include "base/ids.h"
+#include "fastpath/route_watcher.h"
+
+namespace blocknat::fastpath {
+
+/// The border program's hosts and their next hops. The control thread declares the hosts, and the
+/// RouteWatcher's thread resolves them.
+class KernelHostTable {
+ public:
+  KernelHostTable(std::span<HostEntry> entries, Ipv4Address underlay_address)
+      : entries_(entries), underlay_address_(underlay_address) {}
+
+  /// When this returns, the program knows no other host or endpoint, and leaves the hosts at
+  /// `excluded_addresses` to the daemon. A host keeps its index until it is no longer declared.
+  void set_hosts(const std::map<HostId, Endpoint>& hosts,
+                 const std::set<Ipv4Address>& excluded_addresses);
+  /// Returns kHostCapacity for a host without an entry. For the thread that calls set_hosts.
+  std::uint32_t get_index(HostId host_id) const;
+
+  /// Resolves the new hosts and those that `changes` affects.
+  void refresh_routes(const RouteChanges& changes, RouteResolver& resolver);
+
+ private:
+  struct Host {
+    std::uint32_t index = 0;
+    Endpoint endpoint;
+    /// Empty until the route has been looked up.
+    std::optional<Neighbor> neighbor;
+  };
+
+  std::span<HostEntry> entries_;
+  Ipv4Address underlay_address_;
+  std::mutex mutex_;
+  boost::unordered_flat_map<HostId, Host> hosts_;
+  std::vector<std::uint32_t> free_indexes_;
+};
+
+}  // namespace blocknat::fastpath

@@ -1,0 +1,227 @@
+#include "border/paths/path_monitor.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "base/random.h"
+
+namespace blocknat::border {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Borders whose probes take 1 ms, in simulated time.
+class PathMonitorTest : public testing::Test {
+ protected:
+  struct Border final : PathOutputs {
+    Border(PathMonitorTest& owner, std::size_t own_index) : test(owner), index(own_index) {}
+
+    void send_peer_probe(Ipv4Address peer, const PeerProbe& probe) override {
+      Border& receiver = test.borders_[peer.get_value()];
+      ++sent_count;
+      if (!test.random_.draw_bool(send_loss) && !test.random_.draw_bool(receiver.receive_loss)) {
+        receiver.queued_probes.emplace_back(Ipv4Address(index), encode_peer_probe(probe));
+      }
+    }
+    void send_uplink_echo(std::size_t uplink_index, std::uint64_t sequence) override {
+      if (!test.random_.draw_bool(uplink_loss)) {
+        monitor.handle_uplink_echo(uplink_index, sequence);
+      }
+    }
+    void send_notices(Ipv4Address peer, Duration lifetime) override {
+      if (!test.random_.draw_bool(send_loss)) {
+        test.borders_[peer.get_value()].notice_end_time = test.time_ + lifetime;
+      }
+    }
+
+    PathMonitorTest& test;
+    std::size_t index;
+    PathMonitor monitor{*this};
+    PathConfig config{.condition = BorderCondition::Healthy, .has_traffic = true};
+    double send_loss = 0;
+    double receive_loss = 0;
+    double uplink_loss = 0;
+    bool is_paused = false;
+    std::vector<std::pair<Ipv4Address, std::array<std::uint8_t, PeerProbe::kSize>>> queued_probes;
+    /// As a host sees it.
+    MonotonicTime notice_end_time;
+    std::size_t sent_count = 0;
+  };
+
+  void start_borders(std::size_t count, bool has_traffic = true) {
+    borders_.clear();
+    for (std::size_t index = 0; index < count; ++index) {
+      Border& border = borders_.emplace_back(*this, index);
+      border.config.has_traffic = has_traffic;
+      for (std::size_t offset = 1; offset < count; ++offset) {
+        border.config.peers.emplace_back((index + offset) % count);
+      }
+      border.monitor.set_config(border.config, time_);
+      border.monitor.reset_uplinks(1);
+    }
+    run_for(1s);
+  }
+
+  /// Also checks the limit on withdrawals after each step.
+  void run_for(Duration duration) {
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time; time_ += 1ms) {
+      for (Border& border : borders_) {
+        if (border.is_paused) {
+          continue;
+        }
+        for (const auto& [sender, bytes] : std::exchange(border.queued_probes, {})) {
+          border.monitor.handle_peer_probe(sender, decode_peer_probe(bytes).value(), time_);
+        }
+        border.monitor.handle_timeout(time_);
+      }
+      ASSERT_LE(list_borders(BorderCondition::Lossy).size(), borders_.size() / 3);
+    }
+  }
+
+  template <typename Predicate>
+  std::vector<std::size_t> select_borders(Predicate predicate) const {
+    std::vector<std::size_t> indexes;
+    for (const Border& border : borders_) {
+      if (predicate(border)) {
+        indexes.push_back(border.index);
+      }
+    }
+    return indexes;
+  }
+  std::vector<std::size_t> list_borders(BorderCondition condition) const {
+    return select_borders(
+        [=](const Border& border) { return border.monitor.get_report().condition == condition; });
+  }
+  std::vector<std::size_t> list_avoided_borders() const {
+    return select_borders([this](const Border& border) { return time_ < border.notice_end_time; });
+  }
+
+  Random random_{1};
+  MonotonicTime time_{1000s};
+  std::deque<Border> borders_;
+};
+
+TEST_F(PathMonitorTest, HostsAvoidADeadBorderWithin50MillisecondsUntilItReturns) {
+  for (const std::size_t count : {2, 3, 16}) {
+    start_borders(count);
+    borders_[1].is_paused = true;
+    run_for(50ms);
+    for (int step = 0; step < 100; ++step) {
+      ASSERT_THAT(list_avoided_borders(), ElementsAre(1)) << "count=" << count;
+      run_for(100ms);
+    }
+    borders_[1].is_paused = false;
+    run_for(10ms);
+    EXPECT_THAT(list_avoided_borders(), IsEmpty());
+    EXPECT_EQ(list_borders(BorderCondition::Healthy).size(), count);
+  }
+}
+
+TEST_F(PathMonitorTest, HostsAvoidABorderThatHasLostItsRouterAtOnce) {
+  start_borders(3, /*has_traffic=*/false);
+  borders_[1].config.condition = BorderCondition::UplinkDown;
+  borders_[1].monitor.set_config(borders_[1].config, time_);
+  run_for(3ms);
+  EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
+}
+
+TEST_F(PathMonitorTest, BorderThatHearsNobodyDeprioritizesItselfAndAccusesNobody) {
+  for (const std::size_t count : {3, 16}) {
+    start_borders(count);
+    borders_[1].receive_loss = 1;
+    run_for(70ms);
+    EXPECT_THAT(list_borders(BorderCondition::HostsUnreachable), ElementsAre(1));
+    for (int step = 0; step < 3000; ++step) {
+      borders_[1].receive_loss = step < 2000 ? 1 : 0;
+      ASSERT_THAT(list_avoided_borders(), testing::IsSubsetOf({1U})) << "step=" << step;
+      run_for(1ms);
+    }
+    EXPECT_THAT(list_avoided_borders(), IsEmpty());
+  }
+}
+
+TEST_F(PathMonitorTest, OnlyTheLossyBorderWithdrawsAndItReturnsByItself) {
+  for (const auto loss : {&Border::send_loss, &Border::receive_loss, &Border::uplink_loss}) {
+    for (const auto [fraction, limit] : {std::pair{0.5, 1s}, {0.2, 1s}, {0.02, 5s}}) {
+      for (const std::size_t count : {3, 16}) {
+        SCOPED_TRACE(testing::Message() << "fraction=" << fraction << " count=" << count);
+        start_borders(count);
+        borders_[1].*loss = fraction;
+        run_for(limit);
+        for (int step = 0; step < 10; ++step) {
+          ASSERT_THAT(list_borders(BorderCondition::Lossy), ElementsAre(1));
+          ASSERT_THAT(list_avoided_borders(), ElementsAre(1));
+          run_for(1s);
+        }
+        borders_[1].*loss = 0;
+        run_for(6s);
+        EXPECT_EQ(list_borders(BorderCondition::Healthy).size(), count);
+        EXPECT_THAT(list_avoided_borders(), IsEmpty());
+      }
+    }
+  }
+}
+
+TEST_F(PathMonitorTest, NeverWithdrawsMoreThanAThirdOfTheBorders) {
+  for (int trial = 0; trial < 20; ++trial) {
+    start_borders(2 + random_.draw_below(8));
+    for (Border& border : borders_) {
+      (random_.draw_bool(0.5) ? border.uplink_loss : border.send_loss) = 0.3;
+      run_for(random_.draw_duration(0s, trial % 2 == 0 ? 5ms : 300ms));
+    }
+    run_for(2s);
+    EXPECT_THAT(select_borders([](const Border& border) {
+                  return border.uplink_loss != 0 && !border.monitor.get_report().is_uplink_lossy;
+                }),
+                IsEmpty());
+  }
+}
+
+TEST_F(PathMonitorTest, StallsAndRareLossWithdrawNobody) {
+  start_borders(3);
+  for (Border& border : borders_) {
+    border.send_loss = border.uplink_loss = 0.0002;
+  }
+  for (int step = 0; step < 1000; ++step) {
+    Border& border = borders_[random_.draw_below(3)];
+    border.is_paused = true;
+    run_for(random_.draw_duration(0s, 200ms));
+    border.is_paused = false;
+    run_for(random_.draw_duration(100ms, 200ms));
+    ASSERT_EQ(list_borders(BorderCondition::Healthy).size(), 3U) << "step=" << step;
+  }
+}
+
+TEST_F(PathMonitorTest, LossThatReturnsWithTheTrafficDoublesTheHoldDown) {
+  start_borders(3);
+  for (const Duration hold_down : {5s, 10s, 20s}) {
+    borders_[1].uplink_loss = 0.2;
+    run_for(500ms);
+    borders_[1].uplink_loss = 0;
+    run_for(hold_down - 1s);
+    EXPECT_THAT(list_borders(BorderCondition::Lossy), ElementsAre(1));
+    run_for(2s);
+    EXPECT_THAT(list_borders(BorderCondition::Lossy), IsEmpty());
+  }
+}
+
+TEST_F(PathMonitorTest, BorderThatNeverAnsweredIsNotAccused) {
+  borders_.emplace_back(*this, 0).config.peers = {Ipv4Address(1)};
+  borders_.emplace_back(*this, 1).is_paused = true;
+  borders_[0].monitor.set_config(borders_[0].config, time_);
+  run_for(10s);
+  EXPECT_THAT(list_avoided_borders(), IsEmpty());
+}
+
+TEST_F(PathMonitorTest, IdleBorderSendsFewProbes) {
+  start_borders(16, /*has_traffic=*/false);
+  borders_[0].sent_count = 0;
+  run_for(10s);
+  EXPECT_LE(borders_[0].sent_count, 300U);
+}
+
+}  // namespace
+}  // namespace blocknat::border

@@ -1,0 +1,98 @@
+"""The fast path follows the kernel's routes, and a border counts what it drops."""
+
+import json
+import socket
+
+import pytest
+
+from datagram_streams import DatagramStreams
+from dev_cluster import wait_until
+
+IDLE_HOST_COUNT = 3000
+
+
+@pytest.fixture
+def single_border(create_cluster):
+    return create_cluster().start("--borders", 1, "--border-argument=--fast-path=on")
+
+
+def run_commands(cluster, namespace, text):
+    cluster.run_in(namespace, "ip", "-batch", "-", input=text)
+
+
+def count_sent_packets(cluster, namespace, device):
+    [link] = json.loads(cluster.run_in(namespace, "ip", "-json", "-stats", "link", "show", device).stdout)
+    return link["stats64"]["tx"]["packets"]
+
+
+def add_underlay_link(cluster, node_name, device):
+    """Connects `device` of the node to the underlay switch."""
+    process_id = cluster.get_nodes()[node_name]["pid"]
+    run_commands(cluster, "underlay", f"link add {node_name}{device} mtu 9000 master switch up type veth "
+                                      f"peer name {device} mtu 9000 netns {process_id}\n")
+    run_commands(cluster, node_name, f"link set {device} up\n")
+
+
+def assert_forwarded_in_kernel(cluster, node_name, metric_name, streams):
+    def has_no_user_space_packets():
+        initial_count = cluster.get_metric(node_name, metric_name)
+        streams.wait_for_complete_rounds()
+        return cluster.get_metric(node_name, metric_name) == initial_count
+    wait_until(has_no_user_space_packets)
+
+
+def test_moved_route_of_one_host_among_thousands_is_followed_at_once(single_border):
+    cluster = single_border
+    hosts = [{"name": f"idle-{index}", "underlay": f"100.64.{index >> 8}.{index & 255}"}
+             for index in range(1, IDLE_HOST_COUNT)]
+    cluster.run_cli("apply", "--yes", "-f", "-", input=json.dumps({"hosts": hosts}))
+    host_address = cluster.get_nodes()["host-0"]["address"]
+    add_underlay_link(cluster, "border-0", "eth1")
+
+    with DatagramStreams(cluster, vm_names=["vm-0"]) as streams:
+        for device in ["eth1", "eth0"] * 3:
+            run_commands(cluster, "border-0", f"route replace {host_address} dev {device}\n")
+            streams.wait_for_complete_rounds(25)
+            initial_count = count_sent_packets(cluster, "border-0", "eth1")
+            streams.wait_for_complete_rounds()
+
+            sent_count = count_sent_packets(cluster, "border-0", "eth1") - initial_count
+            assert (sent_count >= 10 * len(streams.clients)) == (device == "eth1")
+
+
+def test_unnumbered_multipath_uplinks_stay_on_the_fast_path(single_border):
+    cluster = single_border
+    process_id = cluster.get_nodes()["border-0"]["pid"]
+    for name in ["left", "right"]:
+        run_commands(cluster, "router", f"link add {name} type veth peer name {name} netns {process_id}\n")
+        for namespace, address in [("router", "fe80::1"), ("border-0", "fe80::2")]:
+            cluster.run_in(namespace, "sysctl", f"net.ipv6.conf.{name}.disable_ipv6=0")
+            run_commands(cluster, namespace, f"link set {name} up\naddress add {address}/64 dev {name} nodad\n")
+    hops = "nexthop via inet6 fe80::{0} dev left nexthop via inet6 fe80::{0} dev right\n"
+    run_commands(cluster, "border-0", "route add 203.0.113.0/24 dev nat0\nroute replace 0.0.0.0/0 " + hops.format(1))
+    run_commands(cluster, "router", "route add 203.0.113.0/24 " + hops.format(2))
+
+    with DatagramStreams(cluster) as streams:
+        assert_forwarded_in_kernel(cluster, "border-0", "blocknat_border_packets_total", streams)
+        # The daemon does not count a packet that the program leaves to the kernel's routing.
+        run_commands(cluster, "border-0", "rule add iif nat0 to 198.51.100.1 prohibit\n")
+        streams.wait_for_complete_rounds()
+
+    for namespace in ["border-0", "router"]:
+        assert min(count_sent_packets(cluster, namespace, name) for name in ["left", "right"]) > 50
+
+
+def test_every_packet_for_a_paused_daemon_is_counted(single_border):
+    cluster = single_border
+    run_commands(cluster, "router", "route add 203.0.113.0/24 via 192.0.2.2\n")
+    sent_count = 20_000
+    initial_count = cluster.get_metric("border-0", "blocknat_border_drops_total")
+    with cluster.create_socket("internet", socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"", ("203.0.113.1", 9))
+        wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_drops_total") > initial_count)
+        cluster.run_cli("dev", "pause", "border-0")
+        for _ in range(sent_count):
+            sender.sendto(b"", ("203.0.113.1", 9))
+    cluster.run_cli("dev", "resume", "border-0")
+
+    wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_drops_total") > initial_count + sent_count)
