@@ -7,8 +7,10 @@
 #include <sstream>
 #include <utility>
 
-// A request is one message of NUL-terminated words. A reply is '+' and a result, or '-' and an
-// error message.
+#include "io/socket.h"
+
+// A request is one message of NUL-terminated words. A reply's text is split into messages that
+// start with '='. The last starts with '+' instead if it is a result, and with '-' for an error.
 namespace blocknat::launcher {
 namespace {
 
@@ -34,6 +36,17 @@ std::string receive_message(int connection, time_t timeout_seconds) {
   std::string message(kMaxMessageSize, '\0');
   message.resize(std::max<ssize_t>(0, recv(connection, message.data(), message.size(), 0)));
   return message;
+}
+
+void send_reply(int connection, char last_marker, std::string_view text) {
+  set_socket_option(connection, SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 10});
+  for (bool is_last = false; !is_last;) {
+    const std::string_view part = text.substr(0, kMaxMessageSize - 1);
+    text.remove_prefix(part.size());
+    is_last = text.empty();
+    const std::string message = fmt::format("{}{}", is_last ? last_marker : '=', part);
+    is_last |= send(connection, message.data(), message.size(), MSG_NOSIGNAL) < 0;
+  }
 }
 
 }  // namespace
@@ -79,8 +92,7 @@ void CommandServer::serve_command(int connection) {
     return;
   }
   const Result<std::string> result = handler_(command);
-  const std::string reply = result ? "+" + *result : "-" + result.error().message;
-  send(connection, reply.data(), std::min(reply.size(), kMaxMessageSize), MSG_NOSIGNAL);
+  send_reply(connection, result ? '+' : '-', result ? *result : result.error().message);
 }
 
 Result<std::string> send_command(const std::filesystem::path& socket_path, const Command& command) {
@@ -89,17 +101,26 @@ Result<std::string> send_command(const std::filesystem::path& socket_path, const
   for (const std::string& word : command) {
     request.append(word).push_back('\0');
   }
+  if (request.size() > kMaxMessageSize) {
+    return make_error("the command has {} bytes, and the limit is {}", request.size(),
+                      kMaxMessageSize);
+  }
   if (send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL) < 0) {
     return make_system_error("cannot send a command to {}", socket_path.string());
   }
-  const std::string reply = receive_message(connection.get(), 60);
-  if (reply.empty()) {
-    return make_error("no reply from {}", socket_path.string());
+  std::string text;
+  std::string message;
+  do {
+    message = receive_message(connection.get(), 60);
+    if (message.empty()) {
+      return make_error("no reply from {}", socket_path.string());
+    }
+    text += message.substr(1);
+  } while (message.front() == '=');
+  if (message.front() != '+') {
+    return make_error("{}", text);
   }
-  if (reply.front() != '+') {
-    return make_error("{}", reply.substr(1));
-  }
-  return reply.substr(1);
+  return text;
 }
 
 }  // namespace blocknat::launcher

@@ -1,0 +1,1 @@
+blocknat_add_test(launcher DEPENDS blocknat_launcher)
