@@ -274,3 +274,9 @@ for a discarding border. Seed 64 passed on five paths. **Seed 63 failed on all f
 The checker was wrong. All borders were down for 8.7 s, and the flows' host was killed 2.2 s after they returned. Each flow
 retransmitted during the outage, and next after the kill. None of the 57 sent a request in the time that was counted as lost.
 The check already ignored the backoff before an answered retransmission, and now also ignores that before one which P4 no longer protects.
+
+That exemption was too wide: a flow whose last retransmission fell into an outage could then stay unanswered for 14 s and pass, because
+nothing was sent that would have shown whether its path was back. The client now supplies that evidence. While it gets no reply, it makes
+its kernel send a window probe every 100 ms (by clearing `TCP_REPAIR`), and the check counts every silence on a TCP connection, with no
+exemption for backoff. `TCP_RTO_MAX_MS` was not an option: it needs Linux 6.15, and its minimum is 1 s. Answered probes could hide the loss of
+data alone, so an ACK ends a run of retransmissions only if it acknowledges them. The record of the 14 s is now one of the planted violations.

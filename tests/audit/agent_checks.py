@@ -48,13 +48,14 @@ def find_flow_borders(record, packets, time):
 def find_paused_losses(record, flow, pause):
     """Yields (start, duration) of each loss during `pause`, without the time in which the flow's borders had failed."""
     packets = record.flow_packets.get((flow.client, flow.port), [])
-    for (start, end), (loss_start, loss_end) in itertools.product(find_protected_intervals(record, flow, packets),
-                                                                  find_loss_intervals(packets)):
-        start, end = max(start, loss_start, pause.start), min(end, loss_end, pause.end)
-        borders = find_flow_borders(record, packets, end)
-        failures = [(fault.start, fault.end) for fault in record.get_events("fault")
-                    if borders & get_failed_nodes(fault, pause.node)]
-        yield start, get_duration_outside(start, end, get_excluded_intervals(record, flow.client, *failures))
+    for protected_start, protected_end in find_protected_intervals(record, flow, packets):
+        for loss_start, end in find_loss_intervals(flow, packets, min(protected_end, pause.end)):
+            start = max(protected_start, loss_start, pause.start)
+            borders = find_flow_borders(record, packets, end)
+            failures = [(fault.start, fault.end) for fault in record.get_events("fault")
+                        if borders & get_failed_nodes(fault, pause.node)]
+            exemptions = get_excluded_intervals(record, flow.client, *flow.stalls, *failures)
+            yield start, get_duration_outside(start, end, exemptions)
 
 
 def check_paused_forwarding(record, statistics):

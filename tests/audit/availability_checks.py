@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from audit.capture import RST, SYN
+from audit.capture import ACK, RST, SYN
 from audit.flood import Target
 from audit.payload import REQUEST_INTERVAL, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
@@ -16,21 +16,45 @@ REVOCATION_MARGIN = 2
 MAX_ADDRESS_MOVE_DURATION = HOST_TIMEOUT + 3 * QUARANTINE
 
 
-def find_loss_intervals(packets):
+def is_answer(packet, request):
+    """An ACK for a probe does not answer a request that it does not acknowledge."""
+    return (packet.protocol != "tcp" or packet.tag or packet.flags != ACK
+            or 0 < (packet.acknowledgment - request.sequence) % 2**32 < 2**31)
+
+
+def find_unanswered_requests(packets):
     """Yields (start, end) for each run of unanswered requests after the flow's first reply.
 
     An answered retransmission does not count: the backoff before it is TCP's delay, and not a loss.
     """
-    request_times, is_established = [], False
-    for packet in (packet for packet in packets if not packet.is_error):
-        if not packet.is_outgoing:
-            if len(request_times) > 1:
-                yield request_times[0], min(request_times[-1], request_times[-2] + REQUEST_INTERVAL)
-            request_times, is_established = [], True
-        elif packet.tag and is_established:
-            request_times.append(packet.time)
-    if request_times:
-        yield request_times[0], request_times[-1]
+    requests, is_established = [], False
+    for packet in packets:
+        if packet.is_outgoing:
+            if packet.tag and is_established:
+                requests.append(packet)
+        elif not requests or is_answer(packet, requests[0]):
+            if len(requests) > 1:
+                yield requests[0].time, min(requests[-1].time, requests[-2].time + REQUEST_INTERVAL)
+            requests, is_established = [], True
+    if requests:
+        yield requests[0].time, requests[-1].time
+
+
+def find_loss_intervals(flow, packets, end):
+    """Yields (start, end) for each time before `end` in which `flow` lost its replies.
+
+    A TCP client sends probes at a fixed rate, so any silence counts, whether or not TCP retransmitted in it.
+    """
+    packets = [packet for packet in packets if not packet.is_error]
+    last_request_time = max((packet.time for packet in packets
+                             if packet.is_outgoing and packet.tag and packet.time <= end), default=end)
+    for loss_start, loss_end in find_unanswered_requests(packets):
+        yield loss_start, min(loss_end, end, last_request_time + REQUEST_INTERVAL)
+    if flow.protocol == "tcp":
+        arrival_times = [packet.time for packet in packets if not packet.is_outgoing and packet.time < flow.end]
+        for previous_time, next_time in itertools.pairwise([*arrival_times, flow.end]):
+            if next_time - previous_time > 2 * REQUEST_INTERVAL:
+                yield previous_time + REQUEST_INTERVAL, min(next_time, end)
 
 
 def get_excluded_intervals(record, client, *agent_intervals):
@@ -62,7 +86,7 @@ def find_flood_exemptions(record, flow):
 
 def get_loss_exemptions(record, flow):
     """check_paused_forwarding covers the pauses."""
-    return get_excluded_intervals(record, flow.client, *find_flood_exemptions(record, flow),
+    return get_excluded_intervals(record, flow.client, *flow.stalls, *find_flood_exemptions(record, flow),
                                   *record.get_client_intervals("paused_agent", flow.client))
 
 
@@ -99,13 +123,8 @@ def check_flow_survival(record, statistics):
             for binding in record.flow_bindings[flow.client, flow.port]:
                 if start < binding.first_departure and binding.first_arrival < min(end, flow.end + REQUEST_INTERVAL):
                     yield binding.first_arrival, f"an established flow changed its public endpoint: {binding}"
-            # A retransmission after `end` may get no reply, so the backoff before it is not a loss either.
-            last_request_time = max((packet.time for packet in packets if packet.is_outgoing and packet.time <= end),
-                                    default=end)
-            request_end = min(end, last_request_time + REQUEST_INTERVAL)
-            for loss_start, loss_end in find_loss_intervals(packets):
-                loss = get_duration_outside(max(loss_start, start), min(loss_end, request_end),
-                                            get_loss_exemptions(record, flow))
+            for loss_start, loss_end in find_loss_intervals(flow, packets, end):
+                loss = get_duration_outside(max(loss_start, start), loss_end, get_loss_exemptions(record, flow))
                 statistics["max_reply_loss_ms"] = max(statistics["max_reply_loss_ms"], round(loss * 1000))
                 if loss > MAX_REPLY_LOSS:
                     yield loss_start, f"{loss:.2f}s of lost replies in {flow}"

@@ -13,7 +13,7 @@ import socket
 import sys
 import time
 
-from audit.payload import (REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag,
+from audit.payload import (MIN_STALL, REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag,
                            encode_payload, find_tag)
 
 SOCKET_TYPES = {"tcp": (socket.SOCK_STREAM, 0), "udp": (socket.SOCK_DGRAM, 0),
@@ -22,6 +22,7 @@ REFUSAL_ERRORS = {"tcp": errno.ECONNREFUSED, "udp": errno.ECONNREFUSED, "icmp": 
 ATTEMPT_COUNT = 5  # One second each. Counting attempts keeps a stall of this process from causing a timeout.
 LONG_FLOW_REQUEST_COUNT = 120
 SECONDARY_FLOW_RATE = 15  # New flows per second to SECONDARY_PORTS.
+TCP_REPAIR = 19
 MAX_BACKLOG = 0.2  # Seconds of missed flows that a delayed client still opens.
 
 
@@ -35,6 +36,18 @@ class Connection:
         self.socket = socket.socket(socket.AF_INET, *SOCKET_TYPES[protocol])
         self.socket.setblocking(False)
         self.socket.bind(("0.0.0.0", tag.port))
+        self.reply_time, self.stalls = time.time(), []
+
+    async def send_probes(self):
+        """Solicits an ACK every REQUEST_INTERVAL without a reply, however far TCP has backed off."""
+        while self.protocol == "tcp":
+            start = time.time()
+            await asyncio.sleep(REQUEST_INTERVAL)
+            if time.time() - start > MIN_STALL:
+                self.stalls.append((start + REQUEST_INTERVAL, time.time()))
+            if self.reply_time < start:
+                # Clearing this option makes Linux send a window probe on an established connection.
+                self.socket.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 0)
 
     def send_request(self, header=b""):
         self.tag = self.tag._replace(sequence=self.tag.sequence + 1)
@@ -52,6 +65,7 @@ class Connection:
                 data += chunk
         else:
             data = await loop.sock_recv(self.socket, 65536)
+        self.reply_time = time.time()
         self.verify_payload(data)
 
     def verify_payload(self, data):
@@ -135,9 +149,10 @@ class Client:
             protocol, Tag(self.index, next(self.ports), 0, Kind.REQUEST, mode), size, server_port)
         start, is_established = time.time(), False
         try:
-            is_established = await connection.establish()
-            if is_established and mode == Mode.LONG:
-                await connection.send_periodic_requests(self.stop_event)
+            with start_task(connection.send_probes()):
+                is_established = await connection.establish()
+                if is_established and mode == Mode.LONG:
+                    await connection.send_periodic_requests(self.stop_event)
             outcome = "completed" if is_established else "timeout"
         except CorruptPayloadError:
             outcome = "corrupt"
@@ -145,7 +160,8 @@ class Client:
             is_refusal = not is_established and error.errno == REFUSAL_ERRORS[protocol]
             outcome = "refused" if is_refusal else errno.errorcode[error.errno]
         print(json.dumps(dict(client=self.index, port=connection.tag.port, protocol=protocol, mode=mode, start=start,
-                              end=time.time(), is_established=is_established, outcome=outcome)))
+                              end=time.time(), is_established=is_established, outcome=outcome,
+                              stalls=connection.stalls)))
         await asyncio.sleep(0.01)  # A cancelled task must unregister the descriptor before it is reused.
         await asyncio.sleep(0)
         connection.socket.close()

@@ -3,11 +3,13 @@
 A method that then waits for a node to become ready returns the time of the repair.
 """
 
+import concurrent.futures
 import contextlib
 import json
 import os
 import pathlib
 import signal
+import threading
 import time
 
 from audit import region
@@ -40,10 +42,9 @@ def wait_for_cpu_time(process_id):
         time.sleep(0.001)
 
 
-def throttle_process(process_id, duration, wait_for_run):
+def throttle_process(process_id, stop_event, wait_for_run):
     """Stops the process repeatedly. It runs during each call of `wait_for_run(process_id)`."""
-    deadline = time.monotonic() + duration
-    while time.monotonic() < deadline:
+    while not stop_event.is_set():
         os.kill(process_id, signal.SIGSTOP)
         time.sleep(THROTTLE_STOP_DURATION)
         os.kill(process_id, signal.SIGCONT)
@@ -69,14 +70,26 @@ def find_flood_target(cluster, host, gateway, protocol="udp", scope="port"):
     return Target(protocol, leases[0]["address"], [(lease["first_port"], lease["last_port"]) for lease in leases])
 
 
-def overload_host(cluster, host, duration, targets, wait_for_run=wait_for_starved_run):
+@contextlib.contextmanager
+def keep_overloaded(cluster, host, targets, wait_for_run=wait_for_starved_run):
     """Floods `targets` from the router, while the agent of `host` is throttled."""
-    agent_pid = cluster.get_nodes()[host]["pid"]
+    agent_pid, stop_event = cluster.get_nodes()[host]["pid"], threading.Event()
     flood = spawn_module(cluster, "router", "audit.flood", json.dumps(targets))
-    throttle_process(agent_pid, duration, wait_for_run)
+    with concurrent.futures.ThreadPoolExecutor(1) as executor:
+        throttling = executor.submit(throttle_process, agent_pid, stop_event, wait_for_run)
+        try:
+            yield
+        finally:
+            stop_event.set()
+    throttling.result()
     assert flood.poll() is None, f"the flood exited with status {flood.returncode}"
     flood.terminate()
     flood.wait()
+
+
+def overload_host(cluster, host, duration, targets, wait_for_run=wait_for_starved_run):
+    with keep_overloaded(cluster, host, targets, wait_for_run):
+        time.sleep(duration)
 
 
 class FaultInjector:

@@ -11,10 +11,8 @@ import types
 import typing
 
 from audit.capture import ACK, SYN, read_capture
-from audit.payload import CONTROL_CLIENT, Kind
+from audit.payload import CONTROL_CLIENT, MIN_STALL, Kind
 from audit.region import BORDERS, IDLE_TIMEOUT, REUSE_DELAY
-
-MIN_STALL = 0.3  # The control client gets a reply at least every 100 ms on an idle machine.
 
 
 class Lease(typing.NamedTuple):
@@ -204,7 +202,7 @@ def group_by(items, get_key):
 
 def merge_intervals(intervals):
     merged = []
-    for start, end in sorted(intervals):
+    for start, end in sorted(map(tuple, intervals)):
         if merged and start <= merged[-1][1]:
             merged[-1] = merged[-1][0], max(merged[-1][1], end)
         else:

@@ -66,7 +66,7 @@ class RecordBuilder:
     def add_result(self, client, port, start, end, outcome, is_established=False, protocol="udp"):
         self.record.flows.append(types.SimpleNamespace(client=client, port=port, protocol=protocol, mode=Mode.LONG,
                                                        start=start, end=end, is_established=is_established,
-                                                       outcome=outcome))
+                                                       outcome=outcome, stalls=[]))
         return self
 
     def add_flow_log_entry(self, client, port, public, protocol="udp"):
@@ -83,7 +83,7 @@ class RecordBuilder:
             self.add_delivery(client, port, start, protocol, flags=SYN | ACK, acknowledgment=client * 10**6 + 1)
         for index in range(request_count):
             tag, time = Tag(client, port, index, Kind.REQUEST, Mode.LONG), start + index / 10
-            self.add_request(client, port, public, time, protocol, tag=tag)
+            self.add_request(client, port, public, time, protocol, tag=tag, sequence=client * 10**6 + 1)
             if index not in lost_indexes:
                 self.add_server_packet(time + 0.001, True, public, protocol, tag=tag._replace(kind=Kind.REPLY))
                 self.add_delivery(client, port, time + 0.002, protocol, tag=tag._replace(kind=Kind.REPLY))
@@ -99,12 +99,18 @@ class RecordBuilder:
         self.record.flows[-1].is_established = False
         return self
 
-    def add_retransmissions(self):
-        """Adds a TCP flow whose second request, at 100.1, is retransmitted with backoff and never answered."""
+    def add_retransmissions(self, end=107, probe_replies=(0, 0), stalls=()):
+        """Adds a TCP flow whose second request, at 100.1, is retransmitted with backoff and never answered.
+
+        Its probes are answered between the two times of `probe_replies`.
+        """
         self.add_flow(2, 2002, 2049, 100, "tcp", request_count=2, lost_indexes=[1])
         for time in (100.3, 100.7, 101.5, 103.1, 106.3):
-            self.add_request(2, 2002, (PUBLIC_ADDRESS, 2049), time, "tcp", tag=Tag(2, 2002, 1, Kind.REQUEST, Mode.LONG))
-        self.record.flows[-1].end = 107
+            self.add_request(2, 2002, (PUBLIC_ADDRESS, 2049), time, "tcp", tag=Tag(2, 2002, 1, Kind.REQUEST, Mode.LONG),
+                             sequence=2 * 10**6 + 1)
+        for tenths in range(*(round(10 * time) for time in probe_replies)):
+            self.add_delivery(2, 2002, tenths / 10, "tcp", flags=ACK, acknowledgment=2 * 10**6 + 1)
+        self.record.flows[-1].end, self.record.flows[-1].stalls = end, stalls
         return self
 
     def add_stream(self, times=range(101, 110), mode=Mode.STREAM):

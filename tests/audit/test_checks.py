@@ -55,6 +55,14 @@ VIOLATIONS = {
     "lost_retransmission_before_own_fault": (
         "check_flow_survival", lambda builder: builder.add_retransmissions().add_event(
             "disruption", clients=[2], start=103.15, end=110)),
+    "silence_during_backoff": ("check_flow_survival", lambda builder: builder.add_retransmissions().add_event(
+        "border_outage", start=100.05, end=103.5).add_event("disruption", clients=[2], start=105.7, end=110)),
+    "silence_after_last_retransmission": ("check_flow_survival", lambda builder: builder.add_retransmissions(
+        end=120.5).add_event("border_outage", start=100.05, end=106.5)),
+    "silence_longer_than_client_stall": ("check_flow_survival", lambda builder: builder.add_retransmissions(
+        end=120.5, stalls=[(107, 118)]).add_event("border_outage", start=100.05, end=106.5)),
+    "only_probes_pass": ("check_flow_survival", lambda builder: builder.add_retransmissions(
+        probe_replies=(100.2, 107))),
     "no_reply_after_handshake": ("check_flow_survival", lambda builder: builder.add_unanswered_connection(30)),
     "reset_flow": ("check_flow_survival", lambda builder: builder.add_flow(1, 2002, 1026, 100, outcome="ECONNRESET")),
     "changed_endpoint": ("check_flow_survival", lambda builder: builder.add_request(
@@ -165,8 +173,10 @@ PERMITTED_CHANGES = {
     "short_loss_after_handshake": lambda builder: builder.add_unanswered_connection(19),
     "loss_during_own_fault": lambda builder: builder.add_lossy_flow(30).add_event(
         "disruption", clients=[1], start=101, end=102),
-    "backoff_between_outage_and_own_fault": lambda builder: builder.add_retransmissions().add_event(
+    "backoff_with_answered_probes": lambda builder: builder.add_retransmissions(probe_replies=(103.6, 105.7)).add_event(
         "border_outage", start=100.05, end=103.5).add_event("disruption", clients=[2], start=105.7, end=110),
+    "silence_during_client_stall": lambda builder: builder.add_retransmissions(
+        end=120.5, stalls=[(107, 120)]).add_event("border_outage", start=100.05, end=106.5),
     "loss_during_stall": lambda builder: builder.add_lossy_flow(25).add_server_packet(
         101, False, SERVER, tag=build_tag(Kind.REQUEST, CONTROL_CLIENT)).add_server_packet(
         102, True, SERVER, tag=build_tag(Kind.REPLY, CONTROL_CLIENT)),

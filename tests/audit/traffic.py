@@ -59,6 +59,7 @@ class Traffic:
 
     def start_server(self):
         self.set_ipv4_option("internet", "icmp_echo_ignore_all", "1")
+        self.set_ipv4_option("internet", "tcp_invalid_ratelimit", "0")  # Every window probe gets an answer.
         self.start_capture("internet", "server")
         self.start_capture("router", "router", f"and ip[8] != {FLOOD_TTL}")
         self.start_module("internet", "audit.server")
