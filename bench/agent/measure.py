@@ -30,7 +30,7 @@ for _ in range({flow_count} // 500):
     time.sleep(0.002)
 '"""
 # Without ICMP errors for the flows of CREATE_FLOWS, the only inbound packets are those of iperf3.
-DROP_FLOWS = "nft 'table ip silent { chain input { type filter hook input priority 0; udp dport < 1500 drop; }; }'"
+DROP_FLOWS = "nft 'table ip silent { chain input { type filter hook input priority 0; udp dport 1000-1499 drop; }; }'"
 # iperf3 does not repeat its UDP handshake, so the floods of 64-byte datagrams must not start before it.
 DELAY_FLOODS = """nft 'table ip delay {
     set lengths { typeof udp length; flags timeout; elements = { 72 timeout 1s }; }
@@ -53,9 +53,11 @@ class AgentCluster(Testbed):
         region = {"gateways": [{"name": "shop", "tenant": "acme", "addresses": ["203.0.113.1"]}],
                   "vms": [{"name": f"vm-{index}", "gateway": "shop", "host": "host-0", "address": f"10.0.0.{index + 1}",
                            "interface": f"{interface_prefix}{index}"} for index in range(vm_count)]}
-        self.run_dev("up", "--hosts=40", f"--borders={border_count}", "--border-argument=--fast-path=off",
-                     *(f"--agent-argument={argument}" for argument in agent_arguments),
-                     "--file=-", input_text=json.dumps(region))
+        self.start_region(region, "--hosts=40", f"--borders={border_count}", "--border-argument=--fast-path=off",
+                          *(f"--agent-argument={argument}" for argument in agent_arguments))
+
+    def start_region(self, region: object, *arguments: str) -> None:
+        self.run_dev("up", *arguments, "--file=-", input_text=json.dumps(region))
         agent = next(node for node in json.loads(self.run_dev("nodes", "-o", "json")) if node["name"] == "host-0")
         self.process_id, self.metrics_endpoint = agent["pid"], agent["metrics"]
 
