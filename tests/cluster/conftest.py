@@ -4,15 +4,15 @@ import contextlib
 
 import pytest
 
-from dev_cluster import DevCluster, can_create_namespaces
+from dev_cluster import KERNEL_VERSION, DevCluster, can_create_namespaces
 
 
 @contextlib.contextmanager
-def manage_cluster(tmp_path_factory):
+def manage_cluster(tmp_path_factory, **options):
     """Yields a DevCluster that is not started yet, and stops it afterwards."""
     if not can_create_namespaces():
         pytest.skip("creating network namespaces requires root")
-    managed = DevCluster(tmp_path_factory.mktemp("dev"))
+    managed = DevCluster(tmp_path_factory.mktemp("dev"), **options)
     try:
         yield managed
     finally:
@@ -20,11 +20,25 @@ def manage_cluster(tmp_path_factory):
         managed.stop()
 
 
+@pytest.fixture(scope="session", params=["on", "off"], ids=["kernel", "user-space"])
+def fast_path_mode(request):
+    """The value of --fast-path. A test that uses it runs on both packet paths."""
+    if request.param == "on" and KERNEL_VERSION < (6, 1):
+        pytest.skip("the fast path requires Linux 6.1")
+    return request.param
+
+
+@pytest.fixture(scope="session")
+def packet_path_arguments(fast_path_mode):
+    """The `dev up` arguments that select the packet path."""
+    return tuple(f"--{daemon}-argument=--fast-path={fast_path_mode}" for daemon in ["agent", "border"])
+
+
 @pytest.fixture
 def create_cluster(tmp_path_factory):
     """A function that returns a new DevCluster: create_cluster().start("--borders", 2)."""
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(manage_cluster(tmp_path_factory))
+        yield lambda **options: stack.enter_context(manage_cluster(tmp_path_factory, **options))
 
 
 @pytest.fixture(scope="module")

@@ -2,17 +2,14 @@
 
 import pytest
 
-from dev_cluster import KERNEL_VERSION, DevCluster, can_create_namespaces
+from dev_cluster import DevCluster, can_create_namespaces
 from endpoints import REGION_PATH, Endpoints
 
 
-@pytest.fixture(scope="session", params=["on", "off"], ids=["kernel", "user-space"])
-def region_arguments(request):
+@pytest.fixture(scope="session")
+def region_arguments(packet_path_arguments):
     """The `dev up` arguments for region.yaml. Every test runs on both packet paths."""
-    if request.param == "on" and KERNEL_VERSION < (6, 1):
-        pytest.skip("the fast path requires Linux 6.1")
-    return ("--hosts", 2, "--borders", 3, "-f", REGION_PATH,
-            *(f"--{daemon}-argument=--fast-path={request.param}" for daemon in ["agent", "border"]))
+    return ("--hosts", 2, "--borders", 3, "-f", REGION_PATH, *packet_path_arguments)
 
 
 @pytest.fixture(scope="session")

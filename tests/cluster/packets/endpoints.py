@@ -81,7 +81,3 @@ def exchange_segment(client, accepted):
     for sender, receiver in (client, accepted), (accepted, client):
         sender.sendall(b"data")
         assert receiver.recv(100) == b"data"
-
-
-def get_kernel_counter(cluster, namespace, name):
-    return int(cluster.run_in(namespace, "nstat", "-asz", name).stdout.split()[-2])

@@ -9,8 +9,7 @@ import time
 import pytest
 
 from dev_cluster import wait_until
-from endpoints import (REGION_PATH, SERVER_ADDRESS, Endpoints, exchange_datagram, exchange_segment,
-                       get_kernel_counter)
+from endpoints import REGION_PATH, SERVER_ADDRESS, Endpoints, exchange_datagram, exchange_segment
 
 UDP = socket.SOCK_DGRAM
 WHOLE_ADDRESS_MANIFEST = """
@@ -40,7 +39,7 @@ def test_every_syn_past_the_vm_limit_is_refused_and_counted(private_endpoints):
         with pytest.raises(ConnectionRefusedError):
             client.connect(server.getsockname())
 
-    assert get_kernel_counter(cluster, "limited", "TcpExtTCPSynRetrans") == 0
+    assert cluster.get_kernel_counter("limited", "TcpExtTCPSynRetrans") == 0
     assert cluster.get_json("diagnose", "vm", "limited")["usage"]["refusals"] == {"vm_port_limit": 200}
     for client, accepted in connections:
         exchange_segment(client, accepted)
@@ -59,7 +58,7 @@ def test_step_from_idle_loses_no_syn_and_blocks_return(private_endpoints):
     for _ in clients:
         server.accept()[0].close()
 
-    assert get_kernel_counter(cluster, "short", "TcpExtTCPSynRetrans") == 0
+    assert cluster.get_kernel_counter("short", "TcpExtTCPSynRetrans") == 0
     assert count_leases(cluster, "short") >= 1000 / 64
     endpoints.close()
     wait_until(lambda: count_leases(cluster, "short") <= idle_lease_count, 90, "release of the idle blocks")

@@ -1,7 +1,5 @@
 """Drives a `blocknat dev` cluster through the CLI, as a user would."""
 
-import concurrent.futures
-import ctypes
 import functools
 import json
 import os
@@ -12,7 +10,9 @@ import subprocess
 import time
 import urllib.request
 
+from network_namespace import NetworkNamespace
 from repository import BLOCKNAT
+
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
@@ -39,7 +39,9 @@ def remove_write_ahead_logs(directory):
 class DevCluster:
     """The cluster of one BLOCKNAT_DEV_DIR. A namespace is a VM, a node, internet, router or underlay."""
 
-    def __init__(self, directory):
+    def __init__(self, directory, program=BLOCKNAT):
+        """The cluster runs the daemons that are in the directory of `program`."""
+        self.program = program
         self.directory = pathlib.Path(directory)
         self.log_directory = self.directory / "dev-cluster/logs"
         self.environment = {**os.environ, "BLOCKNAT_DEV_DIR": str(directory)}
@@ -48,7 +50,7 @@ class DevCluster:
     def start(self, *arguments):
         """Runs `dev up` with `arguments`. The cluster dies with the calling thread."""
         self.launcher = subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", BLOCKNAT, "dev", "up", "--foreground", *map(str, arguments)],
+            ["setpriv", "--pdeathsig", "KILL", self.program, "dev", "up", "--foreground", *map(str, arguments)],
             env=self.environment, stdout=subprocess.PIPE, text=True)
         assert "is ready" in self.launcher.stdout.readline(), "dev up failed: see its standard error"
         return self
@@ -61,7 +63,7 @@ class DevCluster:
 
     def run_cli(self, *arguments, check=True, timeout=90, **options):
         """Runs `blocknat` and returns the CompletedProcess, with text output."""
-        result = subprocess.run([BLOCKNAT, *map(str, arguments)], env=self.environment, capture_output=True,
+        result = subprocess.run([self.program, *map(str, arguments)], env=self.environment, capture_output=True,
                                 text=True, timeout=timeout, **options)
         assert not check or result.returncode == 0, f"{arguments}: {result.stdout}{result.stderr}"
         return result
@@ -69,24 +71,26 @@ class DevCluster:
     def get_json(self, *arguments):
         return json.loads(self.run_cli(*arguments, "-o", "json").stdout)
 
+    def apply_manifest(self, **manifest):
+        self.run_cli("apply", "-f", "-", "--wait", "--yes", input=json.dumps(manifest))
+
     def run_in(self, namespace, *command, **options):
         return self.run_cli("dev", "exec", namespace, "--", *command, **options)
 
     def spawn_in(self, namespace, *command, **options):
         """Returns the Popen of a background process, which ends with the cluster at the latest."""
-        return subprocess.Popen([BLOCKNAT, "dev", "exec", namespace, "--", *map(str, command)],
+        return subprocess.Popen([self.program, "dev", "exec", namespace, "--", *map(str, command)],
                                 env=self.environment, **options)
+
+    def open_namespace(self, namespace):
+        with self.spawn_in(namespace, "sh", "-c", "echo; cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
+            assert shell.stdout.readline(), f"cannot enter namespace {namespace}"
+            return NetworkNamespace(f"/proc/{shell.pid}/ns/net")
 
     def call_in(self, namespace, function):
         """Returns `function()`, called on a thread inside `namespace`. Sockets that it creates stay there."""
-        def enter_and_call(namespace_file):
-            assert ctypes.CDLL(None).setns(namespace_file.fileno(), 0) == 0
-            return function()
-
-        with self.spawn_in(namespace, "sh", "-c", "echo; cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE) as shell:
-            assert shell.stdout.readline(), f"cannot enter namespace {namespace}"
-            with open(f"/proc/{shell.pid}/ns/net") as file, concurrent.futures.ThreadPoolExecutor(1) as executor:
-                return executor.submit(enter_and_call, file).result()
+        with self.open_namespace(namespace) as opened:
+            return opened.call(function)
 
     def create_socket(self, namespace, socket_type=socket.SOCK_STREAM, protocol=0, family=socket.AF_INET):
         """Returns a socket of `namespace` with a 10-second timeout."""
@@ -109,6 +113,9 @@ class DevCluster:
             samples = re.findall(rf"^{metric_name}(\{{.*\}})? (\S+)$", response.read().decode(), re.MULTILINE)
         return sum(float(value) for label_text, value in samples
                    if all(f'{key}="{expected}"' in label_text for key, expected in labels.items()))
+
+    def get_kernel_counter(self, namespace, name):
+        return int(self.run_in(namespace, "nstat", "-asz", name).stdout.split()[-2])
 
     def print_logs(self, line_count=15):
         for path in sorted(self.log_directory.glob("*.log")):
