@@ -10,6 +10,8 @@
 namespace blocknat::agent {
 namespace {
 
+constexpr std::uint32_t kHandoverFormatVersion = 2;
+
 /// `inherited_descriptor` is -1 if there is none.
 Result<std::unique_ptr<DatagramSocket>> open_socket(const DatagramSocketOptions& options,
                                                     int inherited_descriptor) {
@@ -23,6 +25,10 @@ Result<std::unique_ptr<DatagramSocket>> open_socket(const DatagramSocketOptions&
   return socket;
 }
 
+bool has_version1_hosts(const proto::HandoverProcess* inherited_state) {
+  return inherited_state != nullptr && inherited_state->core().format_version() == 1;
+}
+
 }  // namespace
 
 template <typename Handler, typename... Arguments>
@@ -33,56 +39,35 @@ void AgentDaemon::call_core(Handler handler, const Arguments&... arguments) {
 
 void AgentDaemon::apply_core_changes() {
   if (fast_path_driver_) {
-    fast_path_driver_->apply_core_changes();
-    fit_kernel_table();
+    fast_path_driver_->apply_core_changes(get_monotonic_time());
   }
   core_timer_.set_deadline(core_->get_next_deadline());
 }
 
-void AgentDaemon::fit_kernel_table() {
-  fast_path_loader_.fit_table(core_->get_hosts().front()->get_translator().get_counters());
+void AgentDaemon::handle_device_packets(VmId vm_id,
+                                        std::span<const std::span<std::uint8_t>> packets) {
+  if (fast_path_) {
+    fast_path_->refresh_vm(vm_id);
+  }
+  call_core(&AgentCore::handle_device_packets, vm_id, packets);
 }
 
-void AgentDaemon::set_fast_path(fastpath::AgentFastPath* fast_path) {
-  if (fast_path_driver_) {
-    fast_path_driver_->stop_forwarding();
+void AgentDaemon::handle_device_loss(VmId vm_id) {
+  if (fast_path_) {
+    fast_path_->disable_vm(vm_id);
   }
-  devices_.set_fast_path(fast_path);
-  fast_path_driver_.reset();
-  tunnel_sender_->set_fast_path(fast_path);
-  if (fast_path == nullptr) {
-    core_->set_offload(0, nullptr, get_monotonic_time());
-  } else {
-    fast_path_driver_.emplace(loop_, *core_, *fast_path, [this] { apply_core_changes(); });
-  }
-  apply_core_changes();
+  call_core(&AgentCore::handle_device_loss, vm_id);
 }
 
 Result<std::unique_ptr<AgentDaemon>> AgentDaemon::start(
     EventLoop& loop, Configuration configuration, const proto::HandoverProcess* inherited_state) {
   std::unique_ptr<AgentDaemon> daemon(new AgentDaemon(loop, std::move(configuration)));
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      updater, CredentialUpdater::start(loop, {daemon->configuration_.credentials.front()},
-                                        daemon->configuration_.controllers,
-                                        daemon->configuration_.underlay.address));
-  daemon->credential_updater_ = std::move(updater);
-  BLOCKNAT_RETURN_IF_ERROR(daemon->open_sockets(inherited_state));
-  BLOCKNAT_RETURN_IF_ERROR(daemon->create_core(inherited_state));
-  if (inherited_state == nullptr) {
-    BLOCKNAT_RETURN_IF_ERROR(daemon->fast_path_loader_.load());
-  } else {
-    daemon->fit_kernel_table();
-    daemon->fast_path_loader_.load_in_background();
-  }
-  const MonitoredComponents components{*daemon->core_,    *daemon->tunnel_socket_,
-                                       daemon->devices_,  daemon->send_workers_,
-                                       daemon->flow_log_, daemon->fast_path_loader_};
-  BLOCKNAT_ASSIGN_OR_RETURN(server, start_monitoring_server(loop, daemon->configuration_.metrics,
-                                                            make_monitoring_handlers(components)));
-  daemon->monitoring_server_ = std::move(server);
-  daemon->watch_sockets();
-  for (HostIndex index = 0; index < daemon->configuration_.credentials.size(); ++index) {
-    daemon->start_session(index);
+  if (const Status status = daemon->initialize(inherited_state); !status) {
+    // Release 0.1.0 continues this incarnation after the rollback, without updating the checkpoint.
+    if (daemon->memory_ && has_version1_hosts(inherited_state)) {
+      daemon->memory_->erase();
+    }
+    return tl::make_unexpected(status.error());
   }
   return daemon;
 }
@@ -91,32 +76,53 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
     : loop_(loop),
       configuration_(std::move(configuration)),
       send_workers_(configuration_.worker_count),
-      fast_path_loader_(loop, configuration_.fast_path_mode, configuration_.fast_path,
-                        {.on_change = std::bind_front(&AgentDaemon::set_fast_path, this),
-                         .on_growth =
-                             [this](const std::function<void()>& replace_table) {
-                               call_core(&AgentCore::rebuild_offload, 0, replace_table);
-                             }}),
-      devices_(
-          loop, send_workers_,
-          {.on_packets =
-               [this](VmId vm_id, std::span<const std::span<std::uint8_t>> packets) {
-                 // The upcalls are usually older.
-                 if (!fast_path_driver_ || fast_path_driver_->receive_upcalls()) {
-                   call_core(&AgentCore::handle_device_packets, vm_id, packets);
-                 }
-               },
-           .on_loss = [this](VmId vm_id) { call_core(&AgentCore::handle_device_loss, vm_id); }}),
+      devices_(loop, send_workers_,
+               {.on_packets = std::bind_front(&AgentDaemon::handle_device_packets, this),
+                .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this)}),
       flow_log_(configuration_.flow_log_path),
       core_timer_(loop, [this] { call_core(&AgentCore::handle_timeout); }) {}
 
+Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      updater,
+      CredentialUpdater::start(loop_, {configuration_.credentials.front()},
+                               configuration_.controllers, configuration_.underlay.address));
+  credential_updater_ = std::move(updater);
+  BLOCKNAT_ASSIGN_OR_RETURN(lock, inherited_state
+                                      ? duplicate_descriptor(inherited_state->lock_descriptor())
+                                      : HostLock::lock_directory(configuration_.data_directory));
+  BLOCKNAT_RETURN_IF_ERROR(open_sockets(inherited_state));
+  BLOCKNAT_RETURN_IF_ERROR(open_memory(inherited_state));
+  host_lock_.emplace(std::move(lock), configuration_.underlay,
+                     memory_ ? memory_->get_location() : "private");
+  BLOCKNAT_RETURN_IF_ERROR(create_core(inherited_state));
+  BLOCKNAT_RETURN_IF_ERROR(start_fast_path(inherited_state != nullptr));
+  const MonitoredComponents components{
+      *core_,        *tunnel_socket_, devices_,
+      send_workers_, flow_log_,       fast_path_driver_ ? &*fast_path_driver_ : nullptr};
+  BLOCKNAT_ASSIGN_OR_RETURN(server, start_monitoring_server(loop_, configuration_.metrics,
+                                                            make_monitoring_handlers(components)));
+  monitoring_server_ = std::move(server);
+  watch_sockets();
+  for (HostIndex index = 0; index < configuration_.credentials.size(); ++index) {
+    start_session(index);
+  }
+  apply_core_changes();
+  return {};
+}
+
 proto::HandoverProcess AgentDaemon::export_state() {
-  BLOCKNAT_CHECK(!fast_path_driver_, "an offloaded flow could advance after its export");
   proto::HandoverProcess state;
-  *state.mutable_core() = core_->export_state(get_monotonic_time());
+  state.mutable_core()->set_format_version(kHandoverFormatVersion);
+  state.mutable_core()->set_export_time_ns(get_monotonic_time().time_since_epoch().count());
+  export_flood_limits(core_->get_flood_limits(), *state.mutable_core());
   state.set_lock_descriptor(host_lock_->get_descriptor());
   state.set_tunnel_descriptor(tunnel_socket_->get_descriptor());
   state.set_link_descriptor(link_socket_ ? link_socket_->get_descriptor() : -1);
+  if (memory_) {
+    state.set_memory_location(memory_->get_location());
+    state.set_private_memory_descriptor(memory_->get_private_descriptor());
+  }
   devices_.export_devices(state);
   send_workers_.wait_until_idle();
   flow_log_.close();
@@ -124,9 +130,6 @@ proto::HandoverProcess AgentDaemon::export_state() {
 }
 
 Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) {
-  BLOCKNAT_ASSIGN_OR_RETURN(lock, inherited_state
-                                      ? duplicate_descriptor(inherited_state->lock_descriptor())
-                                      : HostLock::lock_directory(configuration_.data_directory));
   // On real networks each datagram is one standard Geneve frame, which a tc program can forward.
   const DatagramSocketOptions tunnel_options{
       .local = configuration_.underlay,
@@ -145,7 +148,32 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
                           inherited_state ? inherited_state->link_descriptor() : -1));
     link_socket_ = std::move(link);
   }
-  host_lock_.emplace(std::move(lock), configuration_.underlay);
+  return {};
+}
+
+Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
+  const bool has_inherited_memory =
+      inherited_state != nullptr && inherited_state->has_private_memory_descriptor();
+  if (configuration_.credentials.size() == 1) {
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        memory, AgentMemory::open(
+                    configuration_.memory,
+                    has_inherited_memory ? inherited_state->private_memory_descriptor() : -1));
+    memory_ = std::move(memory);
+    declaration_file_.emplace(loop_, configuration_.data_directory,
+                              configuration_.credentials.front().get_identity().name);
+  }
+  if (has_inherited_memory &&
+      (!memory_ || memory_->get_location() != inherited_state->memory_location())) {
+    return make_error("a reload cannot move the flows out of memory_location={}",
+                      inherited_state->memory_location());
+  }
+  if (configuration_.fast_path_mode == fastpath::Mode::On && memory_->get_pins() == nullptr) {
+    return make_error("--fast-path on: {}", memory_->get_bpf_error());
+  }
+  if (configuration_.fast_path_mode == fastpath::Mode::Auto && memory_->get_pins() == nullptr) {
+    spdlog::warn("forwarding in user space only: {}", memory_->get_bpf_error());
+  }
   return {};
 }
 
@@ -158,14 +186,66 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
                      .dead_process_nonces = host_lock_->get_dead_nonces(name),
                      .translator = configuration_.translator});
   }
+  std::vector<proto::HandoverHost> checkpoints;
+  if (has_version1_hosts(inherited_state)) {
+    const auto& inherited_hosts = inherited_state->core().hosts();
+    checkpoints.assign(inherited_hosts.begin(), inherited_hosts.end());
+  }
+  if (memory_) {
+    if (auto checkpoint = memory_->load_checkpoint(hosts.front().name);
+        checkpoint && checkpoints.empty()) {
+      checkpoints.push_back(std::move(*checkpoint));
+    } else {
+      memory_->erase();
+    }
+    BLOCKNAT_ASSIGN_OR_RETURN(store, memory_->open_table_store());
+    hosts.front().table_store = store;
+    if (const fastpath::KernelTableStore* kernel_store = memory_->get_kernel_store()) {
+      fast_path_.emplace(*memory_->get_pins(), kernel_store->get_maps(), configuration_.fast_path);
+      devices_.set_fast_path(&*fast_path_);
+    }
+  }
+  if (checkpoints.size() > hosts.size()) {
+    return make_error("the running agent serves other hosts");
+  }
   AgentEnvironment& environment = *this;
   core_.emplace(std::move(hosts), environment, *tunnel_sender_, link_socket_.get(),
                 get_monotonic_time());
   if (inherited_state != nullptr) {
     devices_.import_devices(*inherited_state);
-    BLOCKNAT_RETURN_IF_ERROR(core_->import_state(inherited_state->core(), get_monotonic_time()));
+    core_->get_flood_limiter().set_limits(import_flood_limits(inherited_state->core()));
   }
-  core_timer_.set_deadline(core_->get_next_deadline());
+  for (HostIndex index = 0; index < checkpoints.size(); ++index) {
+    if (checkpoints[index].incarnation() != 0) {
+      BLOCKNAT_RETURN_IF_ERROR(core_->resume_host(index, checkpoints[index], get_monotonic_time()));
+    }
+  }
+  if (declaration_file_ && !core_->get_hosts().front()->is_registered()) {
+    if (const std::optional<proto::HostConfig> config = declaration_file_->load_declaration()) {
+      core_->apply_stored_declaration(0, *config, get_monotonic_time());
+    }
+  }
+  return {};
+}
+
+Status AgentDaemon::start_fast_path(bool is_reload) {
+  if (!fast_path_) {
+    return {};
+  }
+  fastpath::KernelTableStore& store = *memory_->get_kernel_store();
+  BLOCKNAT_ASSIGN_OR_RETURN(events, fastpath::EventRing::open(store.get_maps().events));
+  fast_path_driver_.emplace(
+      loop_, configuration_.fast_path_mode,
+      FastPathDriver::Components{*core_, *fast_path_, store, std::move(events)},
+      FastPathDriver::Handlers{
+          .on_core_input = [this] { apply_core_changes(); },
+          .on_lost_events = std::bind_front(&FlowLog::record_lost_events, &flow_log_),
+          .on_load_failure =
+              [this, is_reload] {
+                if (!is_reload) {
+                  loop_.stop();
+                }
+              }});
   return {};
 }
 
@@ -177,6 +257,10 @@ void AgentDaemon::start_session(HostIndex host_index) {
   handlers.on_message = [this, host_index](Session& session, std::string_view message) {
     proto::AgentUpdate update;
     if (update.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+      // The update may remove the VMs of queued flow events.
+      if (fast_path_driver_ && update.has_config()) {
+        fast_path_driver_->read_events();
+      }
       call_core(&AgentCore::handle_update, host_index, update);
     } else {
       session.close("malformed AgentUpdate");
@@ -215,10 +299,21 @@ void AgentDaemon::record_process_nonce(HostIndex host_index, std::uint64_t nonce
   host_lock_->record_nonce(configuration_.credentials[host_index].get_identity().name, nonce);
 }
 
-std::size_t AgentDaemon::discard_queued_packets() {
-  if (fast_path_driver_) {
-    fast_path_driver_->discard_queued();
+void AgentDaemon::save_checkpoint(HostIndex /*host_index*/, const proto::HandoverHost& checkpoint) {
+  // A successor continues from the previous checkpoint, of which nothing is outdated yet.
+  if (const Status status = memory_->save_checkpoint(checkpoint); !status) {
+    spdlog::critical("cannot save the host's checkpoint: {}", status.error().message);
+    _exit(EXIT_FAILURE);
   }
+}
+
+void AgentDaemon::save_declaration(HostIndex /*host_index*/, const proto::HostConfig& config) {
+  if (declaration_file_) {
+    declaration_file_->save_declaration(config);
+  }
+}
+
+std::size_t AgentDaemon::discard_queued_packets() {
   return tunnel_socket_->discard_queued() + (link_socket_ ? link_socket_->discard_queued() : 0) +
          devices_.discard_queued();
 }

@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "agent/agent_core.h"
+#include "agent_runtime/declaration_file.h"
+#include "agent_runtime/fast_path_driver.h"
 #include "apps/agent/configuration.h"
 #include "apps/agent/device_manager.h"
-#include "apps/agent/fast_path_driver.h"
-#include "apps/agent/fast_path_loader.h"
 #include "apps/agent/flow_log.h"
 #include "apps/agent/host_lock.h"
 #include "apps/agent/socket_reader.h"
@@ -28,10 +28,12 @@ class AgentDaemon final : private AgentEnvironment {
   static Result<std::unique_ptr<AgentDaemon>> start(EventLoop& loop, Configuration configuration,
                                                     const proto::HandoverProcess* inherited_state);
 
-  /// Returns the state for a successor. The daemon may continue only if no successor uses it.
-  /// Requires that no fast path is loaded.
+  /// Returns the descriptors for a successor. The daemon may continue only if none uses them.
   proto::HandoverProcess export_state();
-  FastPathLoader& get_fast_path_loader() { return fast_path_loader_; }
+  /// See FastPathDriver::get_load_status.
+  std::optional<Status> get_fast_path_status() const {
+    return fast_path_driver_ ? fast_path_driver_->get_load_status() : Status();
+  }
 
   using ReloadHandler = std::function<proto::ReloadStatus(std::uint64_t reload_id)>;
   /// Must be called before `loop` runs. See AgentEnvironment::request_reload.
@@ -39,11 +41,14 @@ class AgentDaemon final : private AgentEnvironment {
 
  private:
   AgentDaemon(EventLoop& loop, Configuration configuration);
+  Status initialize(const proto::HandoverProcess* inherited_state);
   Status open_sockets(const proto::HandoverProcess* inherited_state);
+  Status open_memory(const proto::HandoverProcess* inherited_state);
   Status create_core(const proto::HandoverProcess* inherited_state);
+  Status start_fast_path(bool is_reload);
   void apply_core_changes();
-  void fit_kernel_table();
-  void set_fast_path(fastpath::AgentFastPath* fast_path);
+  void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets);
+  void handle_device_loss(VmId vm_id);
   void start_session(HostIndex host_index);
   void watch_sockets();
   /// Invokes `handler` on the core with `arguments` and the current time, then arms the timer.
@@ -53,6 +58,8 @@ class AgentDaemon final : private AgentEnvironment {
   void send_report(HostIndex host_index, const proto::AgentReport& report) override;
   void switch_controller(HostIndex host_index, std::string_view reason) override;
   void record_process_nonce(HostIndex host_index, std::uint64_t nonce) override;
+  void save_checkpoint(HostIndex host_index, const proto::HandoverHost& checkpoint) override;
+  void save_declaration(HostIndex host_index, const proto::HostConfig& config) override;
   std::size_t discard_queued_packets() override;
   std::uint64_t query_tunnel_loss_count() const override {
     return tunnel_socket_->query_loss_count();
@@ -69,7 +76,8 @@ class AgentDaemon final : private AgentEnvironment {
   void flush_devices() override { devices_.flush_packets(); }
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow,
                          const proto::Vm& vm) override {
-    flow_log_.record_event(event, flow, vm);
+    flow_log_.record_event(event, flow, vm,
+                           fast_path_driver_ ? fast_path_driver_->get_event_age() : 0s);
   }
   void log_event(std::string_view message) override;
 
@@ -82,7 +90,10 @@ class AgentDaemon final : private AgentEnvironment {
   std::unique_ptr<TunnelSender> tunnel_sender_;
   /// Null without stand-in VMs.
   std::unique_ptr<DatagramSocket> link_socket_;
-  FastPathLoader fast_path_loader_;
+  /// These two are empty in a process with several hosts, whose flows end with it.
+  std::unique_ptr<AgentMemory> memory_;
+  std::optional<DeclarationFile> declaration_file_;
+  std::optional<fastpath::AgentFastPath> fast_path_;
   DeviceManager devices_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;

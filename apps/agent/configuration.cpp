@@ -75,6 +75,7 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   Configuration configuration{.data_directory = options.daemon.data_directory,
                               .flow_log_path = options.flow_log_path,
                               .translator = options.translator,
+                              .memory = {.memory_file = options.memory.memory_file},
                               .worker_count = options.worker_count};
   if (configuration.flow_log_path.empty()) {
     configuration.flow_log_path = configuration.data_directory / "flows.jsonl";
@@ -90,8 +91,8 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   // Stand-in VMs have no network device, and a fast path serves one host.
   if (!configuration.link && configuration.credentials.size() == 1) {
     configuration.fast_path_mode = options.fast_path_mode;
-    configuration.fast_path = {configuration.underlay, tunnel_mtu, options.translator.vm_mtu,
-                               options.fast_path_flows};
+    configuration.fast_path = {configuration.underlay, tunnel_mtu, options.translator.vm_mtu};
+    configuration.memory.pin_directory = options.memory.pin_directory;
   } else if (options.fast_path_mode == fastpath::Mode::On) {
     return make_error("--fast-path on excludes --link and repeated --credentials");
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "apps/agent/options.h"
+#include "fastpath/agent/agent_fast_path.h"
 
 namespace blocknat::agent {
 
@@ -18,6 +19,7 @@ struct Configuration {
   std::filesystem::path data_directory;
   std::filesystem::path flow_log_path;
   nat::TranslatorOptions translator;
+  MemoryOptions memory;
   std::size_t worker_count = 0;
   Duration batch_interval{};
   fastpath::Mode fast_path_mode = fastpath::Mode::Off;

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "agent/vm_port_table.h"
+#include "fastpath/routes.h"
 
 namespace blocknat::agent {
 namespace {
@@ -47,9 +47,13 @@ void DeviceManager::set_fast_path(fastpath::AgentFastPath* fast_path) {
 void DeviceManager::attach_fast_path(const Device& device) {
   const auto& [link, port] = device.interface;
   if (fast_path_ != nullptr && port) {
+    const auto properties =
+        fastpath::query_link(link.interface_index).value_or(fastpath::LinkProperties());
     fast_path_->attach_vm(
-        {.port_handle = get_device_port(VmId(device.vm.attachment_id())),
+        {.vm_id = VmId(device.vm.attachment_id()),
          .interface_index = link.interface_index,
+         .mtu = properties.mtu,
+         .may_redirect_to_peer = properties.has_remote_peer,
          .is_own_tap = is_own_tap(device.vm),
          .bridge_port_socket = link.bridge_index != 0 ? port->get_descriptor() : -1,
          .gateway = &port->get_gateway()});
@@ -58,7 +62,7 @@ void DeviceManager::attach_fast_path(const Device& device) {
 
 void DeviceManager::detach_fast_path(const Device& device) {
   if (fast_path_ != nullptr) {
-    fast_path_->detach_vm(get_device_port(VmId(device.vm.attachment_id())));
+    fast_path_->detach_vm(VmId(device.vm.attachment_id()));
   }
 }
 

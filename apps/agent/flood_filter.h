@@ -3,6 +3,7 @@
 #include "agent/flood_limiter.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/event_loop.h"
+#include "protocol/handover.pb.h"
 
 namespace blocknat::agent {
 
@@ -11,12 +12,18 @@ namespace blocknat::agent {
 /// DatagramSocket::query_loss_count, so those packets still keep holds from ending (S10).
 Status set_flood_limits(const DatagramSocket& tunnel_socket, const FloodLimits& limits);
 
+/// The limits survive a reload.
+void export_flood_limits(const FloodLimits& limits, proto::HandoverState& state);
+FloodLimits import_flood_limits(const proto::HandoverState& state);
+
 /// Keeps the filter of an unbundled tunnel socket equal to the limits of a FloodLimiter.
 class FloodFilter {
  public:
   /// Replaces the filter that a previous process left on an inherited socket.
   FloodFilter(EventLoop& loop, const DatagramSocket& tunnel_socket, FloodLimiter& limiter);
 
+  /// Called after each batch that leaves a backlog. An overflow leaves a long one.
+  void check_overflow();
   /// Called after each read of the socket.
   void update_filter();
 

@@ -82,16 +82,30 @@ class LineFile {
 FlowLog::FlowLog(std::filesystem::path path, std::size_t max_queued_events)
     : path_(std::move(path)), max_queued_events_(max_queued_events) {}
 
-void FlowLog::record_event(nat::FlowEvent event, const nat::FlowInfo& flow, const proto::Vm& vm) {
+void FlowLog::start_writer() {
   if (!writer_.joinable()) {
     writer_ = std::jthread([this](const std::stop_token& token) { write_records(token); });
   }
+}
+
+void FlowLog::record_lost_events(std::uint64_t count) {
+  if (count != 0) {
+    start_writer();
+    const std::scoped_lock lock(mutex_);
+    dropped_count_ += count;
+  }
+}
+
+void FlowLog::record_event(nat::FlowEvent event, const nat::FlowInfo& flow, const proto::Vm& vm,
+                           Duration age) {
+  start_writer();
   const std::scoped_lock lock(mutex_);
   if (queue_.size() == max_queued_events_) {
     ++dropped_count_;
     return;
   }
-  queue_.push_back({get_unix_milliseconds(), event, flow, vm.name(), vm.gateway(), vm.host()});
+  queue_.push_back({get_unix_milliseconds() - to_milliseconds(age), event, flow, vm.name(),
+                    vm.gateway(), vm.host()});
 }
 
 void FlowLog::close() {

@@ -19,7 +19,11 @@ class FlowLog {
  public:
   explicit FlowLog(std::filesystem::path path, std::size_t max_queued_events = 65536);
 
-  void record_event(nat::FlowEvent event, const nat::FlowInfo& flow, const proto::Vm& vm);
+  /// The event happened `age` ago.
+  void record_event(nat::FlowEvent event, const nat::FlowInfo& flow, const proto::Vm& vm,
+                    Duration age = {});
+  /// Adds events that were lost elsewhere to the next gap.
+  void record_lost_events(std::uint64_t count);
   /// Writes the queued events and closes the file. A later event opens it again.
   void close();
   std::uint64_t get_dropped_count() const;
@@ -35,6 +39,7 @@ class FlowLog {
   };
 
   static std::string format_record(const Record& record);
+  void start_writer();
   void write_records(const std::stop_token& stop_token);
 
   std::filesystem::path path_;

@@ -19,6 +19,9 @@ constexpr const char* kRollbackVariable = "BLOCKNAT_ROLLBACK_REASON";
 std::vector<int> list_descriptors(const proto::HandoverProcess& state) {
   std::vector<int> descriptors = {state.lock_descriptor(), state.tunnel_descriptor(),
                                   state.link_descriptor()};
+  if (state.has_private_memory_descriptor()) {
+    descriptors.push_back(state.private_memory_descriptor());
+  }
   for (const proto::HandoverDevice& device : state.devices()) {
     descriptors.insert(descriptors.end(), {device.packet_descriptor(), device.arp_descriptor()});
   }

@@ -1,6 +1,6 @@
-// Live handover (S0). The running agent replaces its program with execve, and passes its state in
-// an anonymous memory file and its sockets as open descriptors. The process ID and the host lock
-// stay the same, packets wait in the sockets, and two agents never run at once.
+// A reload. The running agent replaces its program with execve, and passes on its sockets as open
+// descriptors. The process ID and the host lock stay the same, packets wait in the sockets, and two
+// agents never run at once. The flows stay where they are, as in any restart.
 #pragma once
 
 #include <optional>

@@ -22,11 +22,13 @@ Result<FileDescriptor> HostLock::lock_directory(const std::filesystem::path& dat
   });
 }
 
-HostLock::HostLock(FileDescriptor descriptor, Endpoint underlay)
+HostLock::HostLock(FileDescriptor descriptor, Endpoint underlay, const std::string& memory_location)
     : descriptor_(std::move(descriptor)) {
-  // A copy of the file that another machine wrote has another endpoint, and proves nothing.
-  const std::string header = "blocknat-agent-lock 1 " + to_string(underlay);
-  read_nonces(header);
+  // A copy of the file that another machine wrote has another endpoint, and proves nothing. A
+  // holder with other memory may have left programs there. One of release 0.1.0 has left none.
+  const std::string header =
+      fmt::format("blocknat-agent-lock 2 {} {}", to_string(underlay), memory_location);
+  read_nonces({header, "blocknat-agent-lock 1 " + to_string(underlay)});
   std::ignore = ftruncate(descriptor_.get(), 0);
   append_line(header);
   for (const auto& [host_name, nonces] : dead_nonces_) {
@@ -45,14 +47,14 @@ void HostLock::record_nonce(const std::string& host_name, std::uint64_t nonce) {
   append_line(fmt::format("{} {}", host_name, nonce));
 }
 
-void HostLock::read_nonces(const std::string& expected_header) {
+void HostLock::read_nonces(const std::set<std::string>& expected_headers) {
   std::string contents(std::clamp<off_t>(lseek(descriptor_.get(), 0, SEEK_END), 0, kMaxFileSize),
                        '\0');
   contents.resize(
       std::max<ssize_t>(0, pread(descriptor_.get(), contents.data(), contents.size(), 0)));
   std::istringstream input(contents);
   std::string header;
-  if (!std::getline(input, header) || header != expected_header) {
+  if (!std::getline(input, header) || !expected_headers.contains(header)) {
     return;
   }
   std::string host_name;

@@ -5,7 +5,6 @@
 
 #include "apps/agent/agent_daemon.h"
 #include "apps/agent/handover.h"
-#include "apps/agent/memory_preparer.h"
 #include "apps/agent/upgrader.h"
 #include "base/version.h"
 #include "io/clock.h"
@@ -42,21 +41,42 @@ Result<std::unique_ptr<AgentDaemon>> start_daemon(EventLoop& loop, const AgentOp
   return daemon;
 }
 
+Status check_fast_path(const Configuration& configuration) {
+  if (configuration.fast_path_mode != fastpath::Mode::On) {
+    return {};
+  }
+  return fastpath::Attachments::check_kernel_support()
+      .and_then(fastpath::PinDirectory::create_private)
+      .and_then(fastpath::AgentMapSet::open)
+      .and_then(fastpath::AgentFastPath::load_programs)
+      .map([](const fastpath::BpfObject& /*programs*/) {})
+      .map_error([](const Error& error) { return Error{"--fast-path on: " + error.message}; });
+}
+
+Status erase_memory(const Configuration& configuration) {
+  const Result<FileDescriptor> lock = HostLock::lock_directory(configuration.data_directory);
+  BLOCKNAT_RETURN_IF_ERROR(lock);
+  BLOCKNAT_ASSIGN_OR_RETURN(memory, AgentMemory::open(configuration.memory, -1));
+  memory->erase();
+  return {};
+}
+
 Status run_agent(const AgentOptions& options, CommandLine command_line) {
   if (options.is_check_only) {
-    BLOCKNAT_RETURN_IF_ERROR(load_configuration(options));
-    return {};
+    return load_configuration(options).and_then(check_fast_path);
+  }
+  if (options.should_detach) {
+    return load_configuration(options).and_then(erase_memory);
   }
   set_handover_signal_blocked(true);
   EventLoop loop;
-  MemoryPreparer memory_preparer(loop);  // NOLINT(misc-const-correctness): its handler changes it.
   proto::ReloadStatus last_reload;
   BLOCKNAT_ASSIGN_OR_RETURN(daemon, start_daemon(loop, options, command_line, last_reload));
   Upgrader upgrader(loop, *daemon, std::move(command_line), std::move(last_reload));
   const SignalWatcher stop_signals(loop, {SIGINT, SIGTERM}, [&](int /*signal*/) { loop.stop(); });
   spdlog::info("blocknat-agent {} started on underlay={}", get_version(), options.underlay);
   loop.run();
-  return {};
+  return daemon->get_fast_path_status().value_or(Status());
 }
 
 }  // namespace

@@ -61,6 +61,10 @@ void collect_traffic_metrics(const AgentCore& core, MetricsWriter& metrics) {
                       sum_translators(core, &TranslatorCounters::idle_expired_flows));
   metrics.add_gauge("blocknat_agent_live_flows", "Live flows.",
                     sum_translators(core, &TranslatorCounters::live_flow_count));
+  metrics.add_gauge("blocknat_agent_table_bytes", "Memory of the VMs' flow tables.",
+                    sum_hosts(core, [](const HostAgent& host) {
+                      return host.get_translator().get_memory_usage();
+                    }));
   metrics.add_gauge("blocknat_agent_held_tuples", "Tuples held for the reuse delay.",
                     sum_translators(core, &TranslatorCounters::held_tuple_count));
   visit_reasons<nat::RefusalReason>([&](nat::RefusalReason reason) {
@@ -169,18 +173,6 @@ void collect_failure_metrics(const AgentCore& core, MetricsWriter& metrics) {
                       core.get_counters().stalls);
 }
 
-void collect_fast_path_metrics(const fastpath::AgentFastPath* fast_path, MetricsWriter& metrics) {
-  fastpath::write_metrics(fast_path != nullptr ? &fast_path->get_object() : nullptr, metrics,
-                          fast_path != nullptr ? fast_path->get_failure_count() : 0);
-  if (fast_path != nullptr) {
-    metrics.add_gauge("blocknat_fast_path_flows", "Flows that the kernel forwards.",
-                      fast_path->get_flows().get_flow_count());
-    metrics.add_counter("blocknat_fast_path_opened_flows_total",
-                        "Flows that the kernel has opened.",
-                        fast_path->get_flows().get_opened_flow_count());
-  }
-}
-
 }  // namespace
 
 nat::PortUsage sum_port_usage(const AgentCore& core) {
@@ -205,7 +197,11 @@ void collect_metrics(const MonitoredComponents& components, MetricsWriter& metri
   collect_host_metrics(components.core, metrics);
   collect_grant_metrics(components.core, metrics);
   collect_failure_metrics(components.core, metrics);
-  collect_fast_path_metrics(components.fast_path_loader.get_fast_path(), metrics);
+  if (components.fast_path != nullptr) {
+    components.fast_path->write_metrics(metrics);
+  } else {
+    fastpath::write_metrics(nullptr, metrics);
+  }
 }
 
 }  // namespace blocknat::agent

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "agent/agent_core.h"
+#include "agent_runtime/fast_path_driver.h"
 #include "apps/agent/device_manager.h"
-#include "apps/agent/fast_path_loader.h"
 #include "apps/agent/flow_log.h"
 #include "io/daemon/metrics.h"
 #include "io/datagram/datagram_socket.h"
@@ -15,7 +15,8 @@ struct MonitoredComponents {
   const DeviceManager& devices;
   const SendWorkers& send_workers;
   const FlowLog& flow_log;
-  const FastPathLoader& fast_path_loader;
+  /// Null without BPF maps.
+  const FastPathDriver* fast_path;
 };
 
 /// Values are sums over the hosts of the process, and no label has an unbounded set of values.

@@ -24,12 +24,19 @@ Status check_host_ready(const HostAgent& host, Endpoint underlay) {
   if (!host.is_registered()) {
     return make_error("host={} has no incarnation yet", host.get_name());
   }
+  if (!host.has_vm_leases()) {
+    return make_error("host={} gets no blocks until every controller is upgraded", host.get_name());
+  }
   return {};
 }
 
 Status check_ready(const MonitoredComponents& components) {
   for (const auto& host : components.core.get_hosts()) {
     BLOCKNAT_RETURN_IF_ERROR(check_host_ready(*host, components.tunnel.get_local_endpoint()));
+  }
+  if (components.fast_path != nullptr) {
+    BLOCKNAT_RETURN_IF_ERROR(
+        components.fast_path->get_load_status().value_or(make_error("the fast path is loading")));
   }
   if (components.core.get_borders().count_forwarding_borders() == 0) {
     return make_error("no border that forwards answers probes");

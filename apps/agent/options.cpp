@@ -27,9 +27,13 @@ void add_agent_options(CLI::App& app, AgentOptions& options) {
       ->check(CLI::Range(1, 16'000'000))
       ->capture_default_str();
   fastpath::add_mode_option(app, options.fast_path_mode);
-  app.add_option("--fast-path-flows", options.fast_path_flows,
-                 "Flows that the kernel can forward, at 84 bytes each (default: grows with use)")
-      ->check(CLI::Range(1024U, fastpath::AgentFastPath::kMaxFlowCapacity));
+  fastpath::add_pin_option(app, options.memory.pin_directory, "agent");
+  app.add_option("--memory-file", options.memory.memory_file,
+                 "File on a tmpfs that keeps the flows across restarts, where BPF is unavailable")
+      ->envname("BLOCKNAT_MEMORY_FILE")
+      ->capture_default_str();
+  // A configuration file of release 0.1.0 may have it. Tables now grow and shrink by themselves.
+  app.add_option("--fast-path-flows")->group("");
   app.add_option("--flow-log", options.flow_log_path,
                  "File for the flows of gateways with flow_log "
                  "(default: flows.jsonl in the data directory)");
@@ -42,6 +46,8 @@ void add_agent_options(CLI::App& app, AgentOptions& options) {
       ->type_name("DURATION")
       ->capture_default_str();
   app.add_flag("--check", options.is_check_only, "Validate the options and credentials, then exit");
+  app.add_flag("--detach", options.should_detach,
+               "Stop the kernel programs and end the flows of a stopped agent, then exit");
   app.footer("SIGHUP restarts the agent from its program file without losing a flow.");
 }
 

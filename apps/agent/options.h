@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/nat/config.h"
-#include "apps/agent/fast_path_loader.h"
+#include "agent_runtime/agent_memory.h"
 #include "fastpath/mode.h"
 #include "io/daemon/daemon.h"
 
@@ -24,7 +24,7 @@ struct AgentOptions {
   std::filesystem::path flow_log_path;
   nat::TranslatorOptions translator;
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
-  std::uint32_t fast_path_flows = FastPathLoader::kAutomaticCapacity;
+  MemoryOptions memory{.memory_file = "/run/blocknat/agent.memory"};
   /// Threads that send packets. They raise the peak rate of the user-space path, at the cost of
   /// more CPU per packet, and do nothing for the fast path; hence 0. Set 2 on a host without the
   /// fast path whose agent saturates a core. See journal/agent-device-path.md.
@@ -32,6 +32,7 @@ struct AgentOptions {
   /// See BatchPacer.
   std::string batch_interval = "400us";
   bool is_check_only = false;
+  bool should_detach = false;
 };
 
 struct CommandLine {

@@ -61,6 +61,9 @@ void SocketReader::receive_tunnel_datagrams() {
           core_.handle_tunnel_datagrams(expanded, get_monotonic_time());
           on_core_input_();
         });
+    if (flood_filter_ && tunnel_socket_.has_backlog()) {
+      flood_filter_->check_overflow();
+    }
     last_tunnel_read_time_ = get_monotonic_time();
   } while (tunnel_socket_.has_backlog() && last_tunnel_read_time_ < deadline);
   if (flood_filter_) {

@@ -22,9 +22,6 @@ Result<std::unique_ptr<TunnelSender>> TunnelSender::create(DatagramSocket& socke
 }
 
 void TunnelSender::send_datagrams(std::span<const Datagram> datagrams) {
-  if (fast_path_ != nullptr) {
-    datagrams = fast_path_->send_datagrams(datagrams);
-  }
   if (thread_states_.empty()) {
     socket_.send_datagrams(datagrams);
     return;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "apps/agent/send_workers.h"
-#include "fastpath/agent/agent_fast_path.h"
 #include "io/datagram/datagram_socket.h"
 
 namespace blocknat::agent {
@@ -20,9 +19,6 @@ class TunnelSender final : public DatagramSink {
     return socket_.get_bundle_limit(destination);
   }
 
-  /// Sends data frames through `fast_path` where it can. It may be null.
-  void set_fast_path(fastpath::AgentFastPath* fast_path) { fast_path_ = fast_path; }
-
  private:
   /// What one thread needs to send.
   struct ThreadState {
@@ -36,7 +32,6 @@ class TunnelSender final : public DatagramSink {
 
   DatagramSocket& socket_;
   SendWorkers& workers_;
-  fastpath::AgentFastPath* fast_path_ = nullptr;
   /// Empty without workers.
   std::vector<ThreadState> thread_states_;
 };

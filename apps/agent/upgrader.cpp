@@ -23,7 +23,6 @@ Upgrader::Upgrader(EventLoop& loop, AgentDaemon& daemon, CommandLine command_lin
       command_line_(std::move(command_line)),
       last_reload_(std::move(last_reload)),
       poll_timer_(loop, [this] { poll_check(); }),
-      handover_timer_(loop, [this] { hand_over(); }),
       signal_watcher_(loop, {SIGHUP},
                       [this](int /*signal_number*/) { start_check(generate_nonce() | 1U); }) {
   last_reload_.set_version(get_version());
@@ -36,7 +35,16 @@ proto::ReloadStatus Upgrader::request_reload(std::uint64_t reload_id) {
       last_reload_.state() != proto::ReloadStatus::RUNNING) {
     start_check(reload_id);
   }
-  return last_reload_;
+  // A reload has not succeeded before the new programs run.
+  proto::ReloadStatus status = last_reload_;
+  const std::optional<Status> load_status = daemon_.get_fast_path_status();
+  if (status.state() == proto::ReloadStatus::SUCCEEDED && !load_status) {
+    status.set_state(proto::ReloadStatus::RUNNING);
+  } else if (status.state() == proto::ReloadStatus::SUCCEEDED && !*load_status) {
+    status.set_state(proto::ReloadStatus::FAILED);
+    status.set_error(load_status->error().message);
+  }
+  return status;
 }
 
 void Upgrader::record_failure(const std::string& reason) {
@@ -81,14 +89,6 @@ void Upgrader::poll_check() {
 }
 
 void Upgrader::hand_over() {
-  FastPathLoader& loader = daemon_.get_fast_path_loader();
-  if (!loader.is_busy()) {
-    loader.unload_in_background();
-  }
-  if (loader.is_busy()) {
-    handover_timer_.set_timeout(kPollInterval);
-    return;
-  }
   proto::HandoverProcess state = daemon_.export_state();
   state.set_reload_id(last_reload_.reload_id());
   const auto& [arguments, effective_arguments] = command_line_;
@@ -96,7 +96,6 @@ void Upgrader::hand_over() {
   state.mutable_effective_arguments()->Assign(effective_arguments.begin(),
                                               effective_arguments.end());
   record_failure(execute_successor(state).message);
-  loader.load_in_background();
 }
 
 }  // namespace blocknat::agent

@@ -28,7 +28,6 @@ class Upgrader {
   std::optional<ChildProcess> check_process_;
   MonotonicTime check_deadline_;
   Timer poll_timer_;
-  Timer handover_timer_;
   SignalWatcher signal_watcher_;
 };
 

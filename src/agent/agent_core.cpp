@@ -3,30 +3,6 @@
 #include <algorithm>
 
 namespace blocknat::agent {
-namespace {
-
-constexpr std::uint32_t kHandoverFormatVersion = 1;
-
-void export_flood_limits(const FloodLimits& limits, proto::HandoverState& state) {
-  for (const auto& [target, limit] : limits) {
-    proto::HandoverFloodLimit& exported = *state.add_flood_limits();
-    exported.set_public_address(target.public_address.get_value());
-    exported.set_protocol(static_cast<std::uint32_t>(target.protocol));
-    exported.set_port(limit.port);
-    exported.set_sampling_shift(limit.sampling_shift);
-  }
-}
-
-FloodLimits import_flood_limits(const proto::HandoverState& state) {
-  FloodLimits limits;
-  for (const proto::HandoverFloodLimit& limit : state.flood_limits()) {
-    limits[{Ipv4Address(limit.public_address()), static_cast<IpProtocol>(limit.protocol())}] = {
-        static_cast<std::uint16_t>(limit.port()), limit.sampling_shift()};
-  }
-  return limits;
-}
-
-}  // namespace
 
 AgentCore::AgentCore(std::vector<HostOptions> hosts, AgentEnvironment& environment,
                      DatagramSink& tunnel_sink, DatagramSink* link_sink, MonotonicTime current_time)
@@ -79,34 +55,14 @@ void AgentCore::handle_device_loss(VmId vm_id, MonotonicTime current_time) {
   finish_event(current_time);
 }
 
-void AgentCore::set_offload(HostIndex host_index, nat::FlowOffload* offload,
-                            MonotonicTime current_time) {
+void AgentCore::handle_kernel_signal(HostIndex host_index, MonotonicTime current_time) {
   begin_event(current_time);
-  hosts_[host_index]->get_translator().set_offload(offload, current_time);
+  hosts_[host_index]->get_translator().poll_signals(current_time);
+  run_host(host_index, current_time);
   finish_event(current_time);
 }
 
-void AgentCore::rebuild_offload(HostIndex host_index, const std::function<void()>& rebuild,
-                                MonotonicTime current_time) {
-  begin_event(current_time);
-  hosts_[host_index]->get_translator().rebuild_offload(rebuild, current_time);
-  finish_event(current_time);
-}
-
-void AgentCore::synchronize_offload(HostIndex host_index,
-                                    std::span<const nat::OffloadHandle> closed_flows,
-                                    MonotonicTime current_time) {
-  begin_event(current_time);
-  nat::Translator& translator = hosts_[host_index]->get_translator();
-  translator.synchronize_offload(closed_flows, current_time);
-  if (translator.has_control_update()) {
-    run_host(host_index, current_time);
-  }
-  schedule_host(host_index, translator.get_next_deadline());
-  finish_event(current_time);
-}
-
-void AgentCore::handle_offloaded_traffic(HostIndex host_index, MonotonicTime current_time) {
+void AgentCore::handle_kernel_traffic(HostIndex host_index, MonotonicTime current_time) {
   begin_event(current_time);
   hosts_[host_index]->handle_traffic(current_time);
   finish_event(current_time);
@@ -139,39 +95,19 @@ MonotonicTime AgentCore::get_next_deadline() const {
   return std::max(last_event_time_, std::min(host_deadline, borders_.get_next_deadline()));
 }
 
-proto::HandoverState AgentCore::export_state(MonotonicTime current_time) {
-  begin_event(current_time);
-  proto::HandoverState state;
-  state.set_format_version(kHandoverFormatVersion);
-  state.set_export_time_ns(current_time.time_since_epoch().count());
-  for (const auto& host : hosts_) {
-    *state.add_hosts() = host->export_state(current_time);
-  }
-  export_flood_limits(flood_limiter_.get_limits(), state);
-  finish_event(current_time);
-  return state;
-}
-
-Status AgentCore::import_state(const proto::HandoverState& state, MonotonicTime current_time) {
-  if (state.format_version() != kHandoverFormatVersion) {
-    return make_error("handover format_version={} is not supported; expected {}",
-                      state.format_version(), kHandoverFormatVersion);
-  }
-  if (!std::ranges::equal(state.hosts(), hosts_, {}, &proto::HandoverHost::name,
-                          &HostAgent::get_name)) {
-    return make_error("the running agent serves other hosts, or the same hosts in another order");
-  }
-  // The next event treats the time since the export as a stall.
-  last_event_time_ = MonotonicTime(Duration(state.export_time_ns()));
-  for (HostIndex index = 0; index < hosts_.size(); ++index) {
-    BLOCKNAT_RETURN_IF_ERROR(
-        hosts_[index]->import_state(state.hosts(static_cast<int>(index)), current_time));
-    index_host(index);
-    schedule_host(index, last_event_time_);
-  }
-  flood_limiter_.set_limits(import_flood_limits(state));
+Status AgentCore::resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
+                              MonotonicTime current_time) {
+  BLOCKNAT_RETURN_IF_ERROR(hosts_.at(host_index)->resume(checkpoint, current_time));
+  index_host(host_index);
+  schedule_host(host_index, current_time);
   apply_border_changes(current_time);
   return {};
+}
+
+void AgentCore::apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,
+                                         MonotonicTime current_time) {
+  hosts_.at(host_index)->apply_stored_declaration(config, current_time);
+  schedule_host(host_index, current_time);
 }
 
 bool AgentCore::begin_event(MonotonicTime current_time) {
@@ -204,9 +140,20 @@ bool AgentCore::begin_event(MonotonicTime current_time) {
 void AgentCore::check_tunnel_loss(MonotonicTime current_time) {
   const Duration interval = current_time - std::exchange(loss_check_time_, current_time);
   const std::uint64_t loss_count = environment_.query_tunnel_loss_count();
-  if (std::exchange(tunnel_loss_count_, loss_count) != loss_count) {
-    for (const auto& host : hosts_) {
+  const auto addresses = flood_limiter_.take_limited_addresses();
+  // An overflow is reported only by the next read, so the count may have changed an interval ago.
+  const bool had_loss = std::exchange(had_confined_loss_, false);
+  if (std::exchange(tunnel_loss_count_, loss_count) == loss_count && (addresses || !had_loss)) {
+    return;
+  }
+  had_confined_loss_ = addresses.has_value();
+  for (const auto& host : hosts_) {
+    if (!addresses) {
       host->get_translator().record_inbound_loss(interval, current_time);
+      continue;
+    }
+    for (const Ipv4Address address : *addresses) {
+      host->get_translator().record_inbound_loss(interval, current_time, address);
     }
   }
 }

@@ -62,19 +62,10 @@ class AgentCore {
   FloodLimiter& get_flood_limiter() { return flood_limiter_; }
   const FloodLimits& get_flood_limits() const { return flood_limiter_.get_limits(); }
 
-  /// See nat::Translator::set_offload.
-  void set_offload(HostIndex host_index, nat::FlowOffload* offload, MonotonicTime current_time);
-
-  /// See nat::Translator::rebuild_offload.
-  void rebuild_offload(HostIndex host_index, const std::function<void()>& rebuild,
-                       MonotonicTime current_time);
-
-  /// See nat::Translator::synchronize_offload.
-  void synchronize_offload(HostIndex host_index, std::span<const nat::OffloadHandle> closed_flows,
-                           MonotonicTime current_time);
-
-  /// Reports that a nat::FlowOffload has forwarded packets, so that their borders are probed.
-  void handle_offloaded_traffic(HostIndex host_index, MonotonicTime current_time);
+  /// Reports that a kernel program has set VmState::has_signal.
+  void handle_kernel_signal(HostIndex host_index, MonotonicTime current_time);
+  /// Reports that kernel programs have forwarded packets, so that their borders are probed.
+  void handle_kernel_traffic(HostIndex host_index, MonotonicTime current_time);
 
   /// Ends the VM's flows: a new interface with the same name may belong to another guest.
   void handle_device_loss(VmId vm_id, MonotonicTime current_time);
@@ -83,11 +74,11 @@ class AgentCore {
   /// At most one second after the last call.
   MonotonicTime get_next_deadline() const;
 
-  /// Returns the state for a live handover. If a successor imports it, this core must not be used
-  /// again.
-  proto::HandoverState export_state(MonotonicTime current_time);
-  /// Requires a new core with the same hosts, which must be discarded after an error.
-  Status import_state(const proto::HandoverState& state, MonotonicTime current_time);
+  /// See the methods of HostAgent.
+  Status resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
+                     MonotonicTime current_time);
+  void apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,
+                                MonotonicTime current_time);
 
   const std::vector<std::unique_ptr<HostAgent>>& get_hosts() const { return hosts_; }
   const BorderMonitor& get_borders() const { return borders_; }
@@ -95,7 +86,7 @@ class AgentCore {
   const AgentCounters& get_counters() const { return counters_; }
 
  private:
-  static constexpr std::size_t kBatchSize = nat::kStageWidth;
+  static constexpr std::size_t kBatchSize = 128;
 
   /// What the packet path needs of each host, in one dense array.
   struct HostSlot {
@@ -153,6 +144,7 @@ class AgentCore {
   /// Advanced by stalls too, so that no time is excluded twice.
   MonotonicTime loss_check_time_;
   std::uint64_t tunnel_loss_count_ = 0;
+  bool had_confined_loss_ = false;
   AgentCounters counters_;
 };
 

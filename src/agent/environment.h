@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "protocol/control.pb.h"
 #include "protocol/diagnostics.pb.h"
+#include "protocol/handover.pb.h"
 
 namespace blocknat::agent {
 
@@ -26,6 +27,12 @@ class AgentEnvironment {
   virtual void switch_controller(HostIndex host_index, std::string_view reason) = 0;
   /// Called before `nonce` is first reported, so that a successor can prove it dead (S7).
   virtual void record_process_nonce(HostIndex /*host_index*/, std::uint64_t /*nonce*/) {}
+  /// Keeps `checkpoint` for a successor, as long as the host's table store. It replaces the
+  /// previous one atomically, and does not return if it fails.
+  virtual void save_checkpoint(HostIndex /*host_index*/,
+                               const proto::HandoverHost& /*checkpoint*/) {}
+  /// Keeps `config` for the next boot, if it can.
+  virtual void save_declaration(HostIndex /*host_index*/, const proto::HostConfig& /*config*/) {}
   /// Drops what is queued on the tunnel socket, the link socket and the devices, after a stall.
   /// Returns the number of datagrams and packets.
   virtual std::size_t discard_queued_packets() = 0;

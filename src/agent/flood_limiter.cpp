@@ -47,6 +47,7 @@ bool FloodLimiter::is_flood_dominant() const {
 }
 
 void FloodLimiter::update_limits(QueueState queue, MonotonicTime current_time) {
+  has_overflowed_ |= queue.expired_count != expired_count_;
   const std::uint64_t expired_count =
       queue.expired_count - std::exchange(expired_count_, queue.expired_count);
   if (queue.size != 0 || expired_count != 0) {
@@ -84,6 +85,15 @@ void FloodLimiter::update_limits(QueueState queue, MonotonicTime current_time) {
   }
 }
 
+std::optional<std::set<Ipv4Address>> FloodLimiter::take_limited_addresses() {
+  std::set<Ipv4Address> addresses = std::exchange(limited_addresses_, {});
+  for (const auto& [target, limit] : limits_) {
+    limited_addresses_.insert(target.public_address);
+  }
+  const bool is_confined = !std::exchange(has_overflowed_, false) && !addresses.empty();
+  return is_confined ? std::optional(addresses) : std::nullopt;
+}
+
 std::size_t FloodLimiter::get_undelivered_count(FloodTarget target) const {
   const auto load = target_loads_.find(target);
   return load == target_loads_.end() ? 0 : load->second.packet_count;
@@ -100,6 +110,7 @@ void FloodLimiter::tighten_limits() {
         (limits_.size() == kMaxLimitCount && !limits_.contains(target))) {
       continue;
     }
+    limited_addresses_.insert(target.public_address);
     FloodLimit& limit = limits_.try_emplace(target, load.get_flooded_port()).first->second;
     if (limit.port != load.get_flooded_port()) {
       limit.port = FloodLimit::kAllPorts;

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -72,6 +74,12 @@ class FloodLimiter {
   /// Called after each read of the socket, and at least every kInterval while there are limits.
   void update_limits(QueueState queue, MonotonicTime current_time);
 
+  /// Reports that the queue may have dropped packets of any address.
+  void record_overflow() { has_overflowed_ = true; }
+  /// Returns the addresses to which the losses since the last call are confined, or nothing if they
+  /// may concern any address.
+  std::optional<std::set<Ipv4Address>> take_limited_addresses();
+
   const FloodLimits& get_limits() const { return limits_; }
   /// Continues the limits of a predecessor process.
   void set_limits(FloodLimits limits) { limits_ = std::move(limits); }
@@ -95,6 +103,9 @@ class FloodLimiter {
   void relax_limits(bool is_flooded, MonotonicTime current_time);
 
   FloodLimits limits_;
+  /// Since the last take_limited_addresses.
+  std::set<Ipv4Address> limited_addresses_;
+  bool has_overflowed_ = false;
   std::uint64_t expired_count_ = 0;
   MonotonicTime next_probe_time_;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/queries.h"
+#include "agent/version1_flows.h"
 
 namespace blocknat::agent {
 namespace {
@@ -19,7 +20,10 @@ nat::TranslatorOptions make_translator_options(const HostOptions& options) {
 
 HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices services,
                      MonotonicTime current_time)
-    : translator_(make_translator_options(options), *this, current_time),
+    : own_table_store_(options.table_store ? nullptr : std::make_unique<nat::HeapTableStore>()),
+      translator_(make_translator_options(options),
+                  options.table_store ? *options.table_store : *own_table_store_, *this,
+                  current_time),
       services_(services),
       index_(index),
       name_(std::move(options.name)),
@@ -65,7 +69,7 @@ void HostAgent::handle_update(const proto::AgentUpdate& update, MonotonicTime cu
   }
   apply_changes(*changes, current_time);
   if (is_registered()) {
-    demands_.apply_pool_status(update, current_time);
+    demands_.apply_pool_status(update, view_.get_config(), current_time);
   }
 }
 
@@ -81,6 +85,7 @@ void HostAgent::handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced,
   }
   ++counters_.fenced_leases;
   leases_.withdraw_lease(fenced.lease_id, current_time);
+  save_checkpoint();
   scheduler_.request_immediate_report();
 }
 
@@ -118,10 +123,6 @@ MonotonicTime HostAgent::get_next_deadline() const {
 }
 
 void HostAgent::send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) {
-  if (deferred_packets_) [[unlikely]] {
-    (*deferred_packets_)[port].emplace_back(packet.begin(), packet.end());
-    return;
-  }
   services_.ports.send_packet(port, packet);
 }
 
@@ -131,57 +132,58 @@ void HostAgent::record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flo
   }
 }
 
-proto::HandoverHost HostAgent::export_state(MonotonicTime current_time) {
-  collect_translator_changes(current_time);
-  proto::HandoverHost state;
-  state.set_name(name_);
-  registration_.export_state(state);
-  *state.mutable_view() = view_.export_update();
-  leases_.export_state(state);
-  state.set_translator(translator_.export_state(current_time));
-  return state;
+void HostAgent::report_error(const Error& error) {
+  services_.environment.log_event(fmt::format("host={}: {}", name_, error.message));
 }
 
-Status HostAgent::import_state(const proto::HandoverHost& state, MonotonicTime current_time) {
-  if (state.incarnation() == 0) {
-    return {};
+void HostAgent::save_checkpoint() {
+  if (own_table_store_) {
+    return;
   }
-  if (!view_.apply_update(state.view()) || view_.get_incarnation() != state.incarnation()) {
-    return make_error("the state of host={} does not match its incarnation={}", name_,
-                      state.incarnation());
+  proto::HandoverHost checkpoint;
+  checkpoint.set_name(name_);
+  registration_.export_state(checkpoint);
+  *checkpoint.mutable_view() = view_.export_update();
+  leases_.export_state(checkpoint);
+  services_.environment.save_checkpoint(index_, checkpoint);
+}
+
+Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime current_time) {
+  if (checkpoint.name() != name_ || checkpoint.incarnation() == 0 ||
+      !view_.apply_update(checkpoint.view()) ||
+      view_.get_incarnation() != checkpoint.incarnation()) {
+    return make_error("the state of host={} with incarnation={} cannot be resumed by host={}",
+                      checkpoint.name(), checkpoint.incarnation(), name_);
   }
-  registration_.import_state(state);
+  registration_.import_state(checkpoint);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
   probe_.revision = view_.get_revision().get_position();
-  leases_.import_state(state, probe_.revision);
   apply_tunnel_config();
-  BLOCKNAT_RETURN_IF_ERROR(import_translator(state.translator(), current_time));
-  demands_.track_imported_pools(view_.get_config());
-  collect_translator_changes(current_time);
+  vms_.apply_config(view_.get_config(), current_time);
+  leases_.import_state(checkpoint, probe_.revision, current_time);
+  if (!checkpoint.translator().empty()) {
+    BLOCKNAT_RETURN_IF_ERROR(
+        import_version1_flows(checkpoint.translator(), translator_, current_time));
+    services_.environment.save_declaration(index_, view_.get_config());
+  }
+  // The predecessor may have died while it applied the view.
+  for (const proto::HandoverLease& held : checkpoint.leases()) {
+    if (const LeaseId lease_id(held.lease().lease_id()); !view_.get_leases().contains(lease_id)) {
+      leases_.remove_lease(lease_id, current_time);
+    }
+  }
+  for (const auto& [lease_id, lease] : view_.get_leases()) {
+    leases_.update_lease(lease, probe_.revision, current_time);
+  }
+  translator_.finish_recovery(current_time);
+  save_checkpoint();
   return {};
 }
 
-Status HostAgent::import_translator(std::string_view serialized_state, MonotonicTime current_time) {
-  // Until the VMs are attached, the translator addresses them by the predecessor's port handles.
-  deferred_packets_.emplace();
-  BLOCKNAT_RETURN_IF_ERROR(translator_.import_state(serialized_state, current_time));
-  const std::vector<nat::VmStatus> imported_vms = translator_.list_vms();
-  PacketsByPort packets = std::exchange(*deferred_packets_, {});
-  // Handles of both processes are in use during this call, so any packet that it causes is dropped.
-  vms_.apply_config(view_.get_config(), current_time);
-  deferred_packets_.reset();
-  for (const nat::VmStatus& vm : imported_vms) {
-    const VmReconciler::Attachment* attachment = vms_.find_attachment(vm.config.id);
-    if (attachment == nullptr || !attachment->error.empty()) {
-      return make_error("attachment_id={} of host={} cannot be attached: {}",
-                        vm.config.id.get_value(), name_,
-                        attachment == nullptr ? "it is not declared" : attachment->error);
-    }
-    for (const auto& packet : packets[vm.config.port_handle]) {
-      send_to_vm(attachment->port, packet);
-    }
-  }
-  return {};
+void HostAgent::apply_stored_declaration(const proto::HostConfig& config,
+                                         MonotonicTime current_time) {
+  has_stored_declaration_ = true;
+  vms_.apply_config(config, current_time);
 }
 
 bool HostAgent::conflicts_with_view(const proto::AgentUpdate& update) const {
@@ -199,6 +201,15 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
   probe_.revision = view_.get_revision().get_position();
   const auto previous_expectation = registration_.get_expected_incarnation();
   const Registration::Change change = registration_.observe_view(view_, current_time);
+  const bool has_new_config =
+      std::exchange(has_stored_declaration_, false) || changes.config_changed;
+  if (has_new_config || change != Registration::Change::None || !changes.updated_leases.empty() ||
+      !changes.removed_leases.empty()) {
+    save_checkpoint();
+  }
+  if (has_new_config) {
+    services_.environment.save_declaration(index_, view_.get_config());
+  }
   if (registration_.get_expected_incarnation() != previous_expectation) {
     scheduler_.request_immediate_report();
   }
@@ -206,7 +217,7 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
     handle_supersession(current_time);
   }
   // An agent without an incarnation attaches its VMs too, so that it can refuse explicitly.
-  if (changes.config_changed || change != Registration::Change::None) {
+  if (has_new_config || change != Registration::Change::None) {
     apply_tunnel_config();
     vms_.apply_config(view_.get_config(), current_time);
     scheduler_.request_immediate_report();
@@ -272,6 +283,9 @@ void HostAgent::collect_translator_changes(MonotonicTime current_time) {
     return;
   }
   const bool has_new_release = leases_.collect_releases();
+  if (has_new_release) {
+    save_checkpoint();
+  }
   if (demands_.collect_demands(current_time) || has_new_release) {
     scheduler_.record_new_request();
   }

@@ -6,10 +6,12 @@
 #include "agent/border_monitor.h"
 #include "agent/demand_reporter.h"
 #include "agent/lease_reconciler.h"
+#include "agent/nat/heap_table_store.h"
 #include "agent/registration.h"
 #include "agent/report_scheduler.h"
 #include "agent/session_monitor.h"
 #include "agent/vm_reconciler.h"
+#include "state/features.h"
 
 namespace blocknat::agent {
 
@@ -21,6 +23,9 @@ struct HostOptions {
   std::vector<std::uint64_t> dead_process_nonces;
   /// Its `seed` is ignored.
   nat::TranslatorOptions translator;
+  /// Memory that outlives the HostAgent. It is empty, unless the caller resumes the host. With
+  /// null, the flows end with the HostAgent, which then saves no checkpoint.
+  nat::TableStore* table_store = nullptr;
 };
 
 /// What the hosts of one process share.
@@ -71,15 +76,22 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void count_unroutable_packet() { ++counters_.unroutable_packets; }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
+  void report_error(const Error& error) override;
 
-  proto::HandoverHost export_state(MonotonicTime current_time);
-  /// Requires a new HostAgent, which must be discarded after an error.
-  Status import_state(const proto::HandoverHost& state, MonotonicTime current_time);
+  /// Continues the incarnation of a predecessor's last checkpoint, with the flows in the table
+  /// store (S0). Requires a new HostAgent, which must be discarded after an error.
+  Status resume(const proto::HandoverHost& checkpoint, MonotonicTime current_time);
+  /// Attaches the VMs of an earlier declaration until a controller answers, so that their
+  /// connections are refused (P5). Requires a new HostAgent.
+  void apply_stored_declaration(const proto::HostConfig& config, MonotonicTime current_time);
 
   const std::string& get_name() const { return name_; }
   /// Invalid until the first update that declares the host.
   HostId get_host_id() const { return probe_.host_id; }
   bool is_registered() const { return registration_.is_registered(); }
+  bool has_vm_leases() const {
+    return has_feature(view_.get_enabled_features(), Feature::VmLeases);
+  }
   nat::Translator& get_translator() { return translator_; }
   const nat::Translator& get_translator() const { return translator_; }
   const HostView& get_view() const { return view_; }
@@ -91,15 +103,15 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const SharedServices& get_services() const { return services_; }
 
  private:
-  using PacketsByPort = std::map<PortHandle, std::vector<std::vector<std::uint8_t>>>;
-
   bool conflicts_with_view(const proto::AgentUpdate& update) const;
   void apply_changes(const HostViewChanges& changes, MonotonicTime current_time);
   void handle_supersession(MonotonicTime current_time);
   void handle_registration(MonotonicTime current_time);
   void apply_lease_changes(const HostViewChanges& changes, MonotonicTime current_time);
   void apply_tunnel_config();
-  Status import_translator(std::string_view serialized_state, MonotonicTime current_time);
+  /// Call it before a change of the view, the incarnation or the leases has any effect outside this
+  /// object, so that a successor never knows less than its predecessor has used or said (S6).
+  void save_checkpoint();
   void answer_queries(const proto::AgentUpdate& update, MonotonicTime current_time);
   void collect_translator_changes(MonotonicTime current_time);
   RequestStatus get_request_status(MonotonicTime current_time) const;
@@ -107,6 +119,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void send_report(MonotonicTime current_time);
   void start_heartbeat(MonotonicTime current_time);
 
+  /// Null if HostOptions has a table store.
+  std::unique_ptr<nat::HeapTableStore> own_table_store_;
   nat::Translator translator_;
   /// The host's ID, incarnation and applied revision.
   tunnel::Probe probe_;
@@ -122,8 +136,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   DemandReporter demands_;
   ReportScheduler scheduler_;
   std::vector<proto::AgentQueryResult> query_results_;
-  /// Engaged during import_translator only.
-  std::optional<PacketsByPort> deferred_packets_;
+  bool has_stored_declaration_ = false;
   HostCounters counters_;
 };
 

@@ -68,7 +68,9 @@ void Registration::export_state(proto::HandoverHost& state) const {
 void Registration::import_state(const proto::HandoverHost& state) {
   process_nonce_ = state.process_nonce();
   incarnation_ = state.incarnation();
-  report_sequence_ = state.report_sequence();
+  // The predecessor has sent further reports since it saved `state`.
+  constexpr std::uint64_t kMaxUnsavedReportCount = std::uint64_t{1} << 36U;
+  report_sequence_ = state.report_sequence() + kMaxUnsavedReportCount;
   std::erase(dead_process_nonces_, process_nonce_);
 }
 

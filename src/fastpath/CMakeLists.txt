@@ -1,5 +1,9 @@
 find_program(BLOCKNAT_BPF_COMPILER NAMES clang++-19 clang++ REQUIRED)
 
+# Inlines every function that is not noinline.
+set(inlining_options -mllvm -inline-threshold=1000000 -mllvm -inlinehint-threshold=1000000
+                     -mllvm -inline-cold-callsite-threshold=1000000)
+
 # Compiles bpf/NAME_program.cpp into NAME_program.o.inc, a list of the object file's bytes.
 function(blocknat_add_bpf_program name)
   set(source ${CMAKE_CURRENT_SOURCE_DIR}/bpf/${name}_program.cpp)
@@ -7,7 +11,7 @@ function(blocknat_add_bpf_program name)
   add_custom_command(
     OUTPUT ${object}.inc
     COMMAND ${BLOCKNAT_BPF_COMPILER} -target bpf -mcpu=v3 -std=c++20 -O2 -g -Wall -Wextra -Werror -Wno-missing-field-initializers
-            -mllvm -force-attribute=alwaysinline -ffreestanding -fno-exceptions -fno-rtti -fno-strict-aliasing -I${PROJECT_SOURCE_DIR}/src
+            ${inlining_options} -ffreestanding -fno-exceptions -fno-rtti -fno-strict-aliasing -I${PROJECT_SOURCE_DIR}/src
             -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
             -MD -MF ${object}.d -MT ${object}.inc -c ${source} -o ${object}
     COMMAND ${CMAKE_COMMAND} -DINPUT=${object} -DOUTPUT=${object}.inc -P ${PROJECT_SOURCE_DIR}/cmake/embed_file.cmake

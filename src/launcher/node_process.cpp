@@ -40,6 +40,13 @@ Status replace_directory(const fs::path& target, const fs::path& source) {
   return {};
 }
 
+/// Keeps the descriptor's number, so that its path stays the same across a node's boots.
+void replace_file(FileDescriptor& descriptor, FileDescriptor replacement) {
+  if (!descriptor.is_valid() || dup3(replacement.get(), descriptor.get(), O_CLOEXEC) < 0) {
+    descriptor = std::move(replacement);
+  }
+}
+
 }  // namespace
 
 std::string read_log_tail(const fs::path& path) {
@@ -82,8 +89,9 @@ Status NodeProcess::kill() {
 
 Status NodeProcess::power_off() {
   const Status status = kill();
-  pin_mount_.reset();
-  memory_file_.reset();
+  if (memory_file_.is_valid()) {
+    create_memory();
+  }
   return status;
 }
 
@@ -183,16 +191,18 @@ Status NodeProcess::prepare_disk(DiskState disk) {
   return replace_directory(options_.get_disk_directory(spec_.name), source);
 }
 
+void NodeProcess::create_memory() {
+  replace_file(memory_file_, FileDescriptor(memfd_create("blocknat-node-memory", MFD_CLOEXEC)));
+  // Without the privileges for this, the daemon cannot load programs either.
+  replace_file(pin_mount_, create_detached_mount("bpf").value_or(FileDescriptor()));
+}
+
 std::vector<std::string> NodeProcess::prepare_memory() {
   if (spec_.kind == NodeKind::Controller) {
     return {};
   }
   if (!memory_file_.is_valid()) {
-    memory_file_.reset(memfd_create("blocknat-node-memory", MFD_CLOEXEC));
-    // Without the privileges for this, the daemon cannot load programs either.
-    if (auto mount = create_detached_mount("bpf")) {
-      pin_mount_ = std::move(*mount);
-    }
+    create_memory();
   }
   return {"BLOCKNAT_MEMORY_FILE=" + get_descriptor_path(memory_file_.get()).string(),
           "BLOCKNAT_PIN_DIRECTORY=" + get_descriptor_path(pin_mount_.get()).string()};

@@ -46,6 +46,7 @@ class NodeProcess {
  private:
   Status set_paused(bool is_paused);
   Status prepare_disk(DiskState disk);
+  void create_memory();
   /// Returns the environment variables that name the node's memory, after creating that.
   std::vector<std::string> prepare_memory();
   std::filesystem::path get_saved_disk_directory() const;

@@ -32,6 +32,7 @@ void declare_gateway(proto::GatewayConfig& config) {
 
 AgentHarness::AgentHarness() {
   committed.mutable_revision()->set_epoch(1);
+  committed.set_vm_leases_enabled(true);
   proto::HostConfig& config = *committed.mutable_config();
   config.mutable_host()->set_uid(kHostId.get_value());
   declare_gateway(*config.add_gateways());
@@ -50,12 +51,27 @@ AgentHarness::AgentHarness() {
   }
 }
 
-void AgentHarness::start_process(std::vector<std::uint64_t> dead_process_nonces) {
+void AgentHarness::create_core(std::vector<std::uint64_t> dead_process_nonces) {
   const HostOptions options{.name = "host-0",
                             .seed = ++process_count_,
-                            .dead_process_nonces = std::move(dead_process_nonces)};
+                            .dead_process_nonces = std::move(dead_process_nonces),
+                            .table_store = table_store.get()};
   core.emplace(std::vector{options}, *this, *this, nullptr, current_time);
+}
+
+void AgentHarness::start_process(std::vector<std::uint64_t> dead_process_nonces) {
+  core.reset();
+  table_store = std::make_unique<nat::HeapTableStore>();
+  checkpoint = {};
+  create_core(std::move(dead_process_nonces));
   core->handle_session_open(0, current_time);
+}
+
+Status AgentHarness::resume_process() {
+  create_core({});
+  BLOCKNAT_RETURN_IF_ERROR(core->resume_host(0, proto::HandoverHost(checkpoint), current_time));
+  core->handle_session_open(0, current_time);
+  return {};
 }
 
 void AgentHarness::commit_registration() {
@@ -80,6 +96,7 @@ void AgentHarness::add_lease(std::uint64_t lease_id, proto::Lease::State state) 
   lease.set_address(kPublicAddress.get_value());
   lease.set_first_port(1024 + 64 * lease_id);
   lease.set_port_count(64);
+  lease.add_vm_ids(kVmId.get_value());
   lease.set_state(state);
 }
 

@@ -39,8 +39,10 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
  public:
   AgentHarness();
 
-  /// Replaces the core with that of a new process and opens its session.
+  /// Replaces the core with that of a new process with empty memory, and opens its session.
   void start_process(std::vector<std::uint64_t> dead_process_nonces = {});
+  /// Likewise, with the memory that the previous process has left.
+  Status resume_process();
   /// Commits the incarnation that the last report requests.
   void commit_registration();
   /// Starts a process, registers it and grants it the lease 1.
@@ -62,6 +64,8 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   const HostAgent& get_host() const { return *core->get_hosts().front(); }
 
   MonotonicTime current_time{100s};
+  std::unique_ptr<nat::HeapTableStore> table_store;
+  proto::HandoverHost checkpoint;
   std::optional<AgentCore> core;
   /// The complete committed state of the host.
   proto::AgentUpdate committed;
@@ -83,11 +87,15 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
  private:
   void send_report(HostIndex host_index, const proto::AgentReport& report) override;
   void switch_controller(HostIndex host_index, std::string_view reason) override;
+  void save_checkpoint(HostIndex /*host_index*/, const proto::HandoverHost& state) override {
+    checkpoint = state;
+  }
   std::size_t discard_queued_packets() override;
   std::uint64_t query_tunnel_loss_count() const override { return tunnel_loss_count; }
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override;
   void send_datagrams(std::span<const Datagram> datagrams) override;
 
+  void create_core(std::vector<std::uint64_t> dead_process_nonces);
   /// Delivers the frames that `append_frames` adds, as a datagram from their destination.
   void deliver_frames(const std::function<void(Bundler&)>& append_frames);
   void answer_pending_messages();

@@ -11,8 +11,9 @@ constexpr Endpoint kUnderlay{{10, 2, 0, 1}, 6081};
 
 class HostLockTest : public testing::Test {
  protected:
-  HostLock acquire_lock(Endpoint underlay = kUnderlay) const {
-    return {HostLock::lock_directory(directory.get_path()).value(), underlay};
+  HostLock acquire_lock(Endpoint underlay = kUnderlay,
+                        const char* memory_location = "private") const {
+    return {HostLock::lock_directory(directory.get_path()).value(), underlay, memory_location};
   }
 
   TemporaryDirectory directory;
@@ -33,6 +34,11 @@ TEST_F(HostLockTest, KeepsNoncesThroughCrashLoop) {
 TEST_F(HostLockTest, FileFromAnotherUnderlayEndpointProvesNothing) {
   acquire_lock().record_nonce("host-0", 1);
   EXPECT_TRUE(acquire_lock({{10, 2, 0, 2}, 6081}).get_dead_nonces("host-0").empty());
+}
+
+TEST_F(HostLockTest, HolderWithOtherMemoryIsNotProvedDead) {
+  acquire_lock().record_nonce("host-0", 1);
+  EXPECT_TRUE(acquire_lock(kUnderlay, "/sys/fs/bpf/other").get_dead_nonces("host-0").empty());
 }
 
 }  // namespace

@@ -11,7 +11,7 @@
 namespace blocknat::fastpath {
 namespace {
 
-constexpr nat::GatewayConfig kGateway{.id = GatewayId(1)};
+const nat::GatewayConfig kGateway{.id = GatewayId(1)};
 
 struct Connection {
   nat::VmIndex vm_index = 0;
@@ -130,7 +130,10 @@ std::vector<SentPacket> mask_public_ports(std::vector<SentPacket> packets) {
     auto& ip = view_header<Ipv4Header>(packet.bytes.data());
     if (parsed.is_fragment || (!ip.has_dont_fragment() && parsed.protocol != IpProtocol::Icmp &&
                                parsed.total_length > kMaxUnfragmentedLength)) {
-      EXPECT_TRUE(is_in_block(packet, ip.identification.get()));
+      const std::uint16_t identification = ip.identification.get();
+      EXPECT_LT(identification % kLeaseSpacing, kGateway.block_size);
+      EXPECT_EQ((identification / kLeaseSpacing - 1U) / AgentUnderTest::kLeasesPerVm,
+                (packet.lease_id.get_value() - 1) / AgentUnderTest::kLeasesPerVm);
       ip.identification.set(0);
     }
     ip.checksum = 0;
@@ -203,8 +206,8 @@ class DifferentialRun {
     }
   }
 
-  AgentUnderTest accelerated{true, kGateway, get_monotonic_time()};
-  AgentUnderTest reference{false, kGateway, accelerated.current_time};
+  AgentUnderTest accelerated{true, kGateway};
+  AgentUnderTest reference{false, kGateway};
   /// The VMs' ICMP errors that were translated.
   std::size_t outbound_error_count = 0;
 
@@ -230,7 +233,7 @@ class DifferentialRun {
     outbound_error_count += expected.size();
   }
 
-  /// Few enough endpoints that sockets are reused, and enough to fill the kernel's table.
+  /// Few enough endpoints that sockets are reused.
   Connection draw_connection() {
     const std::uint8_t server_number = 1 + random_.draw_below(random_.draw_bool(0.9) ? 3 : 200);
     return {.vm_index = random_.draw_bool(0.5),
@@ -305,26 +308,23 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
   DifferentialRun run(GetParam());
   for (int step = 0; step < 20'000; ++step) {
     ASSERT_NO_FATAL_FAILURE(run.send_next_packet()) << "step=" << step;
-    if (step == 15'000 || step == 18'000) {
-      run.accelerated.grow_table(/*flow_capacity=*/step);
-    }
   }
   EXPECT_EQ(list_flows(run.accelerated.translator), list_flows(run.reference.translator));
-  const Counters counters = run.accelerated.fast_path->get_object().read_counters();
+  const Counters counters = run.accelerated.get_programs().read_counters();
   EXPECT_GT(counters.outbound.packets, 2000U);
   EXPECT_GT(counters.inbound.packets, 2000U);
-  EXPECT_GT(run.accelerated.fast_path->get_flows().get_opened_flow_count(), 50U);
+  EXPECT_GT(run.accelerated.read_program_counters().opened_flows, 500U);
   EXPECT_GT(run.outbound_error_count, 100U);
 
   // The resets have the sequence numbers that the kernel tracked.
   for (AgentUnderTest* agent : {&run.reference, &run.accelerated}) {
-    agent->translator.remove_gateway(kGateway.id, agent->current_time);
+    agent->translator.remove_gateway(kGateway.id, get_monotonic_time());
+    agent->run_timers();
   }
-  EXPECT_TRUE(mask_public_ports(run.accelerated.take_sent_packets()) ==
-              mask_public_ports(run.reference.take_sent_packets()));
+  EXPECT_TRUE(std::ranges::is_permutation(mask_public_ports(run.accelerated.take_sent_packets()),
+                                          mask_public_ports(run.reference.take_sent_packets())));
   EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
             run.reference.translator.get_counters().held_tuple_count);
-  EXPECT_EQ(run.accelerated.fast_path->get_flows().get_entry_count(), 0U);
 }
 
 /// The tuple mapping cannot convert a packet without a flow, so those are checked here.
@@ -340,7 +340,7 @@ TEST_P(AgentDifferentialTest, DeliversOnlyDatagramsThatMatchALiveFlow) {
       live_tuples.emplace(flow.remote, flow.public_endpoint);
     }
     const auto [address, port] = flow.public_endpoint;
-    // The adjacent port may be free, reserved or held.
+    // The adjacent port may be free or held.
     public_endpoints.insert({{address, port}, {address, static_cast<std::uint16_t>(port ^ 1U)}});
     return true;
   });

@@ -6,14 +6,13 @@
 namespace blocknat::fastpath {
 namespace {
 
-constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 53};
+constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 443};
 
 class AgentProgramTest : public ProgramTest {
  protected:
   /// Opens one UDP flow of VM 0.
   void open_flow(Duration udp_timeout = 120s) {
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout},
-                   get_monotonic_time());
+    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout});
     agent_->send_from_vm(0, request_.packet);
     const SentPacket sent = agent_->take_sent_packets().at(0);
     ParsedPacket parsed;
@@ -24,12 +23,12 @@ class AgentProgramTest : public ProgramTest {
   }
 
   bool forwards_request(const Frame& frame, unsigned interface_index = kFirstVmInterface) {
-    return run_program(agent_->fast_path->get_object(), "forward_outbound", interface_index, frame)
+    return run_program(agent_->get_programs(), "forward_outbound", interface_index, frame)
         .has_value();
   }
 
   bool forwards_reply(const TunnelPacket& reply) {
-    return run_program(agent_->fast_path->get_object(), "forward_inbound", kUnderlayInterface,
+    return run_program(agent_->get_programs(), "forward_inbound", kUnderlayInterface,
                        {.packet = encapsulate_packet(reply)})
         .has_value();
   }
@@ -55,79 +54,74 @@ TEST_F(AgentProgramTest, ReplyNeedsAMemberBorderThisHostAndTheLease) {
   EXPECT_FALSE(forwards_reply({Ipv4Address(10, 2, 0, 2), underlay, host_id, lease_id, packet}));
   EXPECT_FALSE(forwards_reply({border, underlay, HostId(8), lease_id, packet}));
   EXPECT_FALSE(forwards_reply({border, underlay, host_id, LeaseId(99), packet}));
-  agent_->fast_path->set_borders(kHostId, {}, {});
+  EXPECT_TRUE(agent_->fast_path->get_border_routes().set_members({}));
+  agent_->fast_path->get_border_routes().set_selected_borders({});
   EXPECT_FALSE(forwards_flow());
 }
 
 TEST_F(AgentProgramTest, IdleFlowExpiresWithoutTheDaemon) {
   open_flow(2s);
   std::this_thread::sleep_for(2050ms);  // Polling would keep the flow alive.
-  EXPECT_FALSE(forwards_flow());
+  EXPECT_FALSE(forwards_reply(reply_));
 }
 
-TEST_F(AgentProgramTest, DaemonCountsTheIdleTimeoutFromTheLastPacketInTheKernel) {
-  constexpr Duration kTimeout = 100s;
-  open_flow(kTimeout);
-  const auto count_flows_at = [this](MonotonicTime end_time) {
-    while (agent_->current_time < end_time) {
-      agent_->translator.handle_timeout(agent_->current_time += 10ms);
-    }
-    return agent_->fast_path->get_flows().get_flow_count();
-  };
-  std::this_thread::sleep_for(1s);  // The program reads the real clock.
-  const MonotonicTime packet_time = get_monotonic_time();
-  ASSERT_TRUE(forwards_reply(reply_));
-
-  EXPECT_EQ(count_flows_at(packet_time + kTimeout - 100ms), 1U);
-  EXPECT_EQ(count_flows_at(get_monotonic_time() + kTimeout + 1s), 0U);
-  EXPECT_FALSE(forwards_flow());
-}
-
-TEST_F(AgentProgramTest, FirstPacketAfterATimerInterruptRecordsTheCurrentTime) {
+TEST_F(AgentProgramTest, WithdrawnLeaseStopsItsReplies) {
   open_flow();
-  const FlowEntry& entry =
-      agent_->fast_path->get_object().get_array<FlowEntry>("flow_entries")[kFirstEntryIndex];
-  const HashMap clock_cache(agent_->fast_path->get_object().get_map_descriptor("clock_cache"));
-  for (int count = 0; count < 50; ++count) {
-    std::this_thread::sleep_for(300us);  // Covers each phase of the timer interrupt's period.
-    const std::uint64_t expired_value = 0;
-    ASSERT_TRUE(clock_cache.store_value(0, &expired_value));
-    const auto earliest_tick =
-        static_cast<std::uint32_t>(get_monotonic_time().time_since_epoch().count() >> kTickShift);
-    ASSERT_TRUE(forwards_request(request_));
-    ASSERT_GE(static_cast<std::int32_t>(entry.last_activity_tick - earliest_tick), 0);
-  }
+  agent_->translator.withdraw_lease(reply_.lease_id, get_monotonic_time());
+  agent_->run_timers();
+  EXPECT_FALSE(forwards_reply(reply_));
 }
 
-TEST_F(AgentProgramTest, WithdrawnLeaseStopsItsFlows) {
+TEST_F(AgentProgramTest, FlowContinuesOnTheNextInterfaceOfItsVm) {
   open_flow();
-  agent_->translator.withdraw_lease(reply_.lease_id, agent_->current_time);
-  agent_->translator.handle_timeout(agent_->current_time);
+  agent_->fast_path->detach_vm(VmId(1));
+  agent_->fast_path->detach_vm(VmId(2));
   EXPECT_FALSE(forwards_flow());
-}
-
-TEST_F(AgentProgramTest, FirstPacketThatIsQueuedWhenForwardingStopsReachesTheDaemon) {
-  open_flow();
-  const Frame first{kGatewayMacAddress, get_vm_mac_address(0),
-                    make_datagram({kVmAddress, 5001}, kServer)};
-  ASSERT_FALSE(forwards_request(first));
-
-  agent_->fast_path->stop_forwarding();
-
-  EXPECT_FALSE(forwards_flow());
-  const std::vector<VmFrame>& frames = agent_->fast_path->receive_upcalls().frames;
-  ASSERT_EQ(frames.size(), 1U);
-  EXPECT_TRUE(std::ranges::equal(frames[0].bytes, first.packet));
+  agent_->fast_path->attach_vm({.vm_id = VmId(1),
+                                .interface_index = kFirstVmInterface + 1,
+                                .mtu = 1500,
+                                .gateway = &agent_->get_gateway(0)});
+  EXPECT_FALSE(forwards_request(request_));
+  EXPECT_TRUE(forwards_request(request_, kFirstVmInterface + 1));
+  EXPECT_TRUE(forwards_reply(reply_));
 }
 
 TEST_F(AgentProgramTest, DetachedVmGetsNothingEvenIfAnotherTakesItsInterface) {
   open_flow();
-  EthernetGateway gateway(kVmAddress, {});
-  gateway.set_vm_mac_address(get_vm_mac_address(0));
-  agent_->fast_path->detach_vm(0);
-  agent_->fast_path->attach_vm(
-      {.port_handle = 2, .interface_index = kFirstVmInterface, .gateway = &gateway});
+  agent_->fast_path->detach_vm(VmId(1));
+  agent_->fast_path->attach_vm({.vm_id = VmId(2),
+                                .interface_index = kFirstVmInterface,
+                                .mtu = 1500,
+                                .gateway = &agent_->get_gateway(0)});
+  EXPECT_FALSE(forwards_reply(reply_));
+}
+
+TEST_F(AgentProgramTest, NextGuestOfAVmGetsNoReplyOfThePreviousOne) {
+  open_flow();
+  agent_->fast_path->disable_vm(VmId(1));
   EXPECT_FALSE(forwards_flow());
+  agent_->translator.remove_vm(VmId(1), get_monotonic_time());
+  ASSERT_TRUE(agent_->translator.add_vm({VmId(1), GatewayId(1), kVmAddress}, get_monotonic_time()));
+  agent_->get_gateway(0).set_vm_mac_address(get_vm_mac_address(7));
+  agent_->fast_path->refresh_vm(VmId(1));
+  agent_->run_timers();
+
+  EXPECT_FALSE(forwards_flow());
+  EXPECT_TRUE(forwards_request({kGatewayMacAddress, get_vm_mac_address(7), request_.packet}));
+  EXPECT_FALSE(forwards_reply(reply_));
+}
+
+TEST_F(AgentProgramTest, RequestNeedsAnAddressOfItsVm) {
+  open_flow();
+  const Ipv4Address pod_address(10, 7, 0, 9);
+  const Frame request{kGatewayMacAddress, get_vm_mac_address(0),
+                      make_datagram({pod_address, 5000}, kServer)};
+  EXPECT_FALSE(forwards_request(request));
+  ASSERT_TRUE(agent_->translator.add_vm(
+      {VmId(1), GatewayId(1), kVmAddress, 0, {{pod_address.get_value(), 0xffffff00}}},
+      get_monotonic_time()));
+  agent_->run_timers();
+  EXPECT_TRUE(forwards_request(request));
 }
 
 }  // namespace

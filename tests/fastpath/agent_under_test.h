@@ -1,7 +1,10 @@
 #pragma once
 
+#include "agent/nat/heap_table_store.h"
 #include "agent/nat/translator.h"
 #include "fastpath/agent/agent_fast_path.h"
+#include "fastpath/agent/kernel_table_store.h"
+#include "fastpath/agent/pinned_regions.h"
 #include "tests/fastpath/program_fixture.h"
 
 namespace blocknat::fastpath {
@@ -11,6 +14,7 @@ inline constexpr Endpoint kBorder{Ipv4Address(10, 2, 0, 1), 6081};
 inline constexpr std::uint32_t kTunnelMtu = 1448;
 /// Both VMs have this address.
 inline constexpr Ipv4Address kVmAddress(10, 0, 0, 5);
+inline constexpr Ipv4Address kNextHop(10, 0, 0, 1);
 inline constexpr MacAddress kGatewayMacAddress = get_gateway_mac_address(kVmAddress);
 
 constexpr MacAddress get_vm_mac_address(nat::VmIndex vm_index) {
@@ -29,34 +33,49 @@ struct SentPacket {
   bool operator==(const SentPacket&) const = default;
 };
 
-/// A Translator with two VMs and eight leases, behind a fast path or not.
+/// A Translator with two VMs, behind a fast path or not. VM 0 has the ID 1 and the leases 1 to 4,
+/// and VM 1 has the next ones. No timer runs unless the test says so.
 class AgentUnderTest final : private nat::TranslatorSink {
  public:
-  AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gateway, MonotonicTime start_time,
+  static constexpr std::uint16_t kLeasesPerVm = 4;
+
+  AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gateway,
                  std::uint32_t tunnel_mtu = kTunnelMtu);
 
   void send_from_vm(nat::VmIndex vm_index, Bytes packet);
   /// Like send_from_vm for a packet that the program has left to the daemon.
   void send_to_translator(nat::VmIndex vm_index, Bytes packet);
   void send_from_border(LeaseId lease_id, Bytes packet);
-  void grow_table(std::uint32_t flow_capacity);
   std::vector<SentPacket> take_sent_packets() { return std::exchange(sent_packets_, {}); }
+  /// Does the Translator's work that is due, and finishes the changes of tables.
+  void run_timers();
 
-  MonotonicTime current_time;
-  std::unique_ptr<AgentFastPath> fast_path;
-  nat::Translator translator;
+  const BpfObject& get_programs() const { return *fast_path->get_programs(); }
+  const AgentMapSet& get_maps() const { return kernel_store_->get_maps(); }
+  ProgramCounters read_program_counters() const {
+    return get_maps().program_counters.sum_counters<ProgramCounters>();
+  }
+  EthernetGateway& get_gateway(nat::VmIndex vm_index) { return gateways_[vm_index]; }
 
  private:
   void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) override;
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
+  nat::TableStore& create_store(bool has_fast_path);
   void load_fast_path(std::uint32_t tunnel_mtu);
-  /// Returns the packet that was passed through the ring, if any.
-  std::optional<Bytes> receive_upcalls();
 
-  std::vector<EthernetGateway> gateways_{2, {kVmAddress, Ipv4Address()}};
+  std::optional<PinDirectory> pins_;
+  std::optional<PinnedRegions> regions_;
+  std::optional<KernelTableStore> kernel_store_;
+  nat::HeapTableStore heap_store_;
+  nat::TableStore& store_;
+  std::vector<EthernetGateway> gateways_{2, {kVmAddress, kNextHop}};
   /// The Translator's own indexes of VMs 0 and 1.
   std::vector<nat::VmIndex> translator_indexes_;
   std::vector<SentPacket> sent_packets_;
+
+ public:
+  nat::Translator translator;
+  std::optional<AgentFastPath> fast_path;
 };
 
 }  // namespace blocknat::fastpath

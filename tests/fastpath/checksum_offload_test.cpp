@@ -1,10 +1,9 @@
 // Packets of a VM that leaves a checksum to its device.
 
 #include "fastpath/bpf/tunnel_headers.h"
-#include "io/clock.h"
 #include "packet/build.h"
 #include "packet/checksum.h"
-#include "packet/syn_options.h"
+#include "packet/tcp_options.h"
 #include "tests/fastpath/vm_link.h"
 
 namespace blocknat::fastpath {
@@ -77,7 +76,7 @@ class ChecksumOffloadTest : public ProgramTest {
   /// Returns once the attached program forwards the flow from kClient to kServer.
   void open_flow(std::uint32_t tunnel_mtu = kTunnelMtu) {
     link_.emplace(kEtherTypeIpv4);
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1)}, get_monotonic_time(), tunnel_mtu);
+    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1)}, tunnel_mtu);
     agent_->send_from_vm(0, make_datagram(kClient, kServer));
     ASSERT_TRUE(wait_until(
         [this] { return send_packet(make_datagram(kClient, kServer), {}) == Path::Kernel; }));
@@ -154,27 +153,36 @@ TEST_F(ChecksumOffloadTest, KernelForwardsAJumboFrameWithAPendingChecksum) {
 TEST_F(ChecksumOffloadTest, KernelClampsTheSegmentSizeOfASynWithAPendingChecksum) {
   open_flow();
   Bytes syn(sizeof(Ipv4Header) + sizeof(TcpHeader));
-  // The VM has reserved ports after four flows.
-  std::uint16_t port = 0;
-  while (port < 4) {
-    build_tcp_packet(syn, {{kVmAddress, ++port}, kServer, 0, 0, kTcpSyn, 1000});
-    agent_->send_from_vm(0, syn);
-  }
   OffloadHeader offload = make_udp_offload(sizeof(Ipv4Header));
   offload.checksum_offset = offsetof(TcpHeader, checksum);
 
-  // The program leaves a hash collision to the daemon, so each attempt has a new port.
+  build_tcp_packet(syn, {kClient, kServer, 0, 0, kTcpSyn, 1000});
+  syn[sizeof(Ipv4Header) + 12] = 6U << 4U;  // The header's length in words.
+  link_->send_packet(make_partial_segment(syn, {kTcpOptionMaxSegmentSize, 4, 0x23, 0}), offload);
   std::vector<Bytes> received;
-  ASSERT_TRUE(wait_until([&] {
-    build_tcp_packet(syn, {{kVmAddress, ++port}, kServer, 0, 0, kTcpSyn, 1000});
-    syn[sizeof(Ipv4Header) + 12] = 6U << 4U;  // The header's length in words.
-    link_->send_packet(make_partial_segment(syn, {kTcpOptionMaxSegmentSize, 4, 0x23, 0}), offload);
-    received = link_->receive_at_border();
-    return !received.empty();
-  }));
+  ASSERT_TRUE(wait_until([&] { return !(received = link_->receive_at_border()).empty(); }));
   EXPECT_TRUE(has_valid_checksums(received[0]));
   EXPECT_EQ(view_header<BigEndian<std::uint16_t>>(&received[0].at(syn.size() + 2)).get(),
             kTunnelMtu - syn.size());
+}
+
+TEST_F(ChecksumOffloadTest, KernelClampsTheSegmentSizeOutsideTheLinearPartOfAFrame) {
+  ASSERT_TRUE(dev::NetworkNamespace::open_current().run_ip_commands(
+      "link set underlay mtu 9000\nlink set router mtu 9000\n"
+      "link set vnet0 mtu 9000\nlink set vnet1 mtu 9000\n"));
+  open_flow(8000);
+  const Bytes options{1, 1, 1, 1, kTcpOptionMaxSegmentSize, 4, 0x23, 0};
+  // A packet socket puts all but `header_length` bytes of a frame above one page into fragments.
+  Bytes syn(7000);
+  syn.resize(
+      build_tcp_packet(syn, {kClient, kServer, 0, 0, kTcpSyn, 1000, options, Bytes(6000)}).size());
+  link_->send_packet(
+      syn, {.header_length = sizeof(EthernetHeader) + sizeof(Ipv4Header) + sizeof(TcpHeader)});
+
+  std::vector<Bytes> received;
+  ASSERT_TRUE(wait_until([&] { return !(received = link_->receive_at_border()).empty(); }));
+  EXPECT_TRUE(has_valid_checksums(received[0]));
+  EXPECT_EQ(view_header<BigEndian<std::uint16_t>>(&received[0].at(46)).get(), 8000 - 40);
 }
 
 TEST_F(ChecksumOffloadTest, GuestCannotHaveAChecksumWrittenOverATranslatedPort) {
@@ -238,9 +246,10 @@ TEST_F(ChecksumOffloadTest, SegmentationOffloadWithAWrongChecksumPositionReaches
 TEST_F(ChecksumOffloadTest, DaemonGetsATunnelWhoseCompleteOuterChecksumEqualsAPartialOne) {
   open_flow();
   std::vector<Bytes> tunnel_headers{make_geneve_header(20), make_geneve_header(252)};
-  for (std::size_t size = 0; size <= 40; size += 2) {
+  for (std::size_t size = 0; size <= 80; size += 2) {
     tunnel_headers.emplace_back(size);
   }
+  tunnel_headers.emplace_back(1300);
   for (const Bytes& tunnel_header : tunnel_headers) {
     for (const Bytes& inner_packet : {make_partial_datagram({}), make_ipv6_datagram()}) {
       Bytes payload = tunnel_header;

@@ -1,260 +1,231 @@
-// Flows that the agent's program opens on reserved ports, also while the daemon does not run.
+// The flows that the agent's program opens and refuses by itself.
 
 #include <future>
 
+#include "fastpath/agent/event_ring.h"
 #include "io/clock.h"
+#include "packet/build.h"
+#include "packet/checksum.h"
+#include "packet/tcp_options.h"
 #include "tests/fastpath/agent_under_test.h"
 
 namespace blocknat::fastpath {
 namespace {
 
-constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 53};
-constexpr std::size_t kLeasedPortCount = 512;
+constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 443};
+constexpr std::uint16_t kPortCount = 64 * AgentUnderTest::kLeasesPerVm;
 
-Endpoint get_source(const Bytes& packet) {
-  ParsedPacket parsed;
-  EXPECT_EQ(parse_packet(packet, parsed), ParseStatus::Ok);
-  return parsed.source;
+Bytes make_segment(const TcpPacketFields& fields) {
+  Bytes packet(200);
+  packet.resize(build_tcp_packet(packet, fields).size());
+  return packet;
 }
 
-/// With a true parameter, each flow goes to a new destination.
-class FlowOpeningTest : public ProgramTest, public testing::WithParamInterface<bool> {
+ParsedPacket parse_valid_packet(const Bytes& packet) {
+  ParsedPacket parsed;
+  EXPECT_EQ(parse_packet(packet, parsed), ParseStatus::Ok);
+  EXPECT_TRUE(has_valid_checksums(packet));
+  return parsed;
+}
+
+class OpeningTest : public ProgramTest {
  protected:
-  /// Opens the fewest flows of VM 0 after which it has reserved ports.
-  void start_agent(const nat::GatewayConfig& gateway = {.id = GatewayId(1)}) {
-    agent_.emplace(true, gateway, get_monotonic_time());
-    for (std::uint16_t port = 1; port <= 4; ++port) {
-      ASSERT_TRUE(send_request(0, port, get_server(port)));
-    }
+  void start_agent(nat::GatewayConfig gateway = {}) {
+    gateway.id = GatewayId(1);
+    agent_.emplace(true, gateway);
   }
 
-  static Endpoint get_server(std::uint16_t private_port) {
-    return GetParam() ? Endpoint{kServer.address, private_port} : kServer;
-  }
-
-  /// Returns the packet that the program or the daemon sends to the border.
-  std::optional<SentPacket> send_request(nat::VmIndex vm_index, std::uint16_t port,
-                                         Endpoint server) {
-    agent_->send_from_vm(vm_index, make_datagram({kVmAddress, port}, server));
-    const std::vector<SentPacket> sent = agent_->take_sent_packets();
-    return !sent.empty() && sent[0].lease_id.is_valid() ? std::optional(sent[0]) : std::nullopt;
-  }
-
-  /// Runs the program alone.
-  std::optional<SentPacket> run_request(Endpoint client, Endpoint server,
-                                        nat::VmIndex vm_index = 0) {
-    const auto frame = run_program(
-        agent_->fast_path->get_object(), "forward_outbound", kFirstVmInterface + vm_index,
-        {kGatewayMacAddress, get_vm_mac_address(vm_index), make_datagram(client, server)});
-    if (!frame) {
-      return std::nullopt;
+  /// Returns what the program sends to a border or back to VM 0, without the daemon.
+  std::optional<SentPacket> run_outbound(const Bytes& packet) const {
+    const auto frame = run_program(agent_->get_programs(), "forward_outbound", kFirstVmInterface,
+                                   {kGatewayMacAddress, get_vm_mac_address(0), packet});
+    if (!frame || frame->source == kGatewayMacAddress) {
+      return frame ? std::optional(SentPacket{.bytes = frame->packet}) : std::nullopt;
     }
     const TunnelPacket tunneled = decapsulate_packet(frame->packet);
     return SentPacket{.lease_id = tunneled.lease_id, .bytes = tunneled.packet};
   }
 
-  /// Tries several sockets, because the program leaves a hash collision to the daemon.
-  std::optional<SentPacket> open_in_kernel() {
-    std::optional<SentPacket> sent;
-    for (int attempt = 0; attempt < 8 && !sent; ++attempt) {
-      ++last_port_;
-      sent = run_request({kVmAddress, last_port_}, get_server(last_port_));
-    }
-    return sent;
-  }
-
-  void advance_time(Duration duration) {
-    for (const MonotonicTime end = agent_->current_time + duration; agent_->current_time < end;) {
-      agent_->translator.handle_timeout(agent_->current_time += 250ms);
-    }
+  std::optional<Frame> run_inbound(LeaseId lease_id, const Bytes& packet) const {
+    return run_program(agent_->get_programs(), "forward_inbound", kUnderlayInterface,
+                       {.packet = encapsulate_packet(
+                            {kBorder.address, kLocalUnderlay, kHostId, lease_id, packet})});
   }
 
   std::optional<AgentUnderTest> agent_;
-  std::uint16_t last_port_ = 1000;
 };
 
-TEST_P(FlowOpeningTest, DaemonAdoptsTheFlowWithItsPort) {
-  start_agent();
-  const auto sent = open_in_kernel();
-  ASSERT_TRUE(sent);
-  agent_->translator.set_offload(nullptr, agent_->current_time);
-  EXPECT_EQ(agent_->fast_path->get_flows().get_entry_count(), 0U);
-  agent_->fast_path.reset();
-  EXPECT_EQ(agent_->translator.get_counters().live_flow_count, 5U);
-  EXPECT_EQ(agent_->translator.get_counters().held_tuple_count, 0U);
-  EXPECT_EQ(send_request(0, last_port_, get_server(last_port_)), sent);
-}
-
-TEST_P(FlowOpeningTest, PortsServeOnlyTheirVmAndPublicDestinations) {
-  start_agent();
-  EXPECT_FALSE(run_request({kVmAddress, 9}, get_server(9), 1));
-  EXPECT_FALSE(run_request({Ipv4Address(10, 0, 0, 6), 9}, get_server(9)));
-  EXPECT_FALSE(run_request({kVmAddress, 9}, {Ipv4Address(10, 0, 0, 7), 53}));
-  EXPECT_TRUE(open_in_kernel());
-}
-
-TEST_P(FlowOpeningTest, FlowThatIsOnlyInTheDaemonKeepsItsPort) {
-  start_agent();
-  const auto expected = send_request(0, 1, get_server(1));
-  agent_->translator.set_gateway({.id = GatewayId(1), .udp_timeout = 100s}, agent_->current_time);
-  ASSERT_TRUE(send_request(0, 5, get_server(5)) && open_in_kernel());
-  EXPECT_FALSE(run_request({kVmAddress, 1}, get_server(1)));
-  agent_->fast_path->receive_upcalls();
-  EXPECT_EQ(send_request(0, 1, get_server(1)), expected);
-}
-
-TEST_P(FlowOpeningTest, LargerTableKeepsOpenedFlowsAndExclusions) {
-  start_agent();
-  // The new timeout takes the first flows back from the kernel.
-  agent_->translator.set_gateway({.id = GatewayId(1), .udp_timeout = 100s}, agent_->current_time);
-  ASSERT_TRUE(send_request(0, 5, get_server(5)));
-  const auto expected = open_in_kernel();
-  ASSERT_TRUE(expected);
-
-  agent_->grow_table(4096);
-
-  agent_->current_time = get_monotonic_time();
-  EXPECT_EQ(run_request({kVmAddress, last_port_}, get_server(last_port_)), expected);
-  ASSERT_TRUE(send_request(0, 6, get_server(6)) && open_in_kernel());
-  EXPECT_FALSE(run_request({kVmAddress, 1}, get_server(1)));
-}
-
-TEST_P(FlowOpeningTest, PortsExpireWithoutTheDaemon) {
-  start_agent();
-  std::this_thread::sleep_for(4050ms);
-  EXPECT_FALSE(open_in_kernel());
-}
-
-TEST_P(FlowOpeningTest, WithdrawnLeaseOpensNothingAndIsReleasedAfterItsHolds) {
-  start_agent();
-  const auto sent = open_in_kernel();
-  ASSERT_TRUE(sent);
-  agent_->translator.withdraw_lease(sent->lease_id, agent_->current_time);
-  advance_time(1ms);
-  EXPECT_FALSE(run_request({kVmAddress, last_port_}, get_server(last_port_)) || open_in_kernel());
-  advance_time(170s);
-  EXPECT_EQ(agent_->translator.get_counters().held_tuple_count, 5U);
-  EXPECT_EQ(std::ranges::count(agent_->translator.take_released_leases(),
-                               nat::ReleasedLease{sent->lease_id}),
-            0);
-  advance_time(20s);
-  EXPECT_EQ(std::ranges::count(agent_->translator.take_released_leases(),
-                               nat::ReleasedLease{sent->lease_id}),
-            1);
-}
-
-TEST_P(FlowOpeningTest, DrainingLeaseGetsNoNewFlow) {
-  start_agent();
-  agent_->translator.add_lease({.id = LeaseId(1), .is_draining = true}, agent_->current_time);
-  EXPECT_FALSE(open_in_kernel());
-}
-
-TEST_P(FlowOpeningTest, RemovedVmOpensNothing) {
-  start_agent();
-  agent_->translator.remove_vm(VmId(1), agent_->current_time);
-  EXPECT_FALSE(open_in_kernel());
-}
-
-TEST_P(FlowOpeningTest, DaemonSeesEachFlowOfAGatewayWithLimitsOrAFlowLog) {
-  for (const nat::GatewayConfig& gateway :
-       std::to_array<nat::GatewayConfig>({{.id = GatewayId(1), .max_flows_per_vm = 99},
-                                          {.id = GatewayId(1), .max_connection_rate_per_vm = 99},
-                                          {.id = GatewayId(1), .flow_log = true}})) {
-    start_agent();
-    agent_->translator.set_gateway(gateway, agent_->current_time);
-    EXPECT_TRUE(send_request(0, 5, get_server(5)));
-    EXPECT_FALSE(open_in_kernel());
+class FlowOpeningTest : public OpeningTest, public testing::WithParamInterface<IpProtocol> {
+ protected:
+  static Bytes make_first_packet(std::uint16_t port, Endpoint server = kServer) {
+    return GetParam() == IpProtocol::Tcp
+               ? make_segment({{kVmAddress, port}, server, 1000, 0, kTcpSyn, 1000})
+               : make_datagram({kVmAddress, port}, server);
   }
-}
 
-TEST_P(FlowOpeningTest, ReservedPortsCauseNoRefusal) {
-  start_agent();
-  agent_->translator.set_control_plane_reachable(false, agent_->current_time);
-  const Endpoint server{kServer.address, 443};
-  AgentUnderTest reference(false, {.id = GatewayId(1)}, agent_->current_time);
-  reference.translator.set_control_plane_reachable(false, agent_->current_time);
-  for (std::uint16_t port = 1; port <= kLeasedPortCount + 1; ++port) {
-    const nat::VmIndex vm_index = port <= 100 ? 0 : 1;
-    reference.send_from_vm(vm_index, make_datagram({kVmAddress, port}, server));
-    ASSERT_EQ(send_request(vm_index, port, server).has_value(),
-              reference.take_sent_packets().at(0).lease_id.is_valid())
-        << "port=" << port;
+  bool opens_flow(std::uint16_t port, Endpoint server = kServer) const {
+    const std::optional<SentPacket> sent = run_outbound(make_first_packet(port, server));
+    return sent && sent->lease_id.is_valid();
   }
-  EXPECT_GT(agent_->fast_path->get_flows().get_opened_flow_count(), 50U);
+
+  void expect_refusal(std::uint16_t port, nat::RefusalReason reason, Endpoint server = kServer) {
+    const std::uint64_t previous_count = agent_->translator.get_counters().refusals[reason];
+    const Bytes request = make_first_packet(port, server);
+    const std::optional<SentPacket> reply = run_outbound(request);
+    ASSERT_TRUE(reply && !reply->lease_id.is_valid());
+    Bytes expected(kMaxIcmpErrorLength);
+    expected.resize(build_rejection(expected, request, parse_valid_packet(request)).size());
+    EXPECT_EQ(reply->bytes, expected);
+    EXPECT_EQ(agent_->translator.get_counters().refusals[reason], previous_count + 1);
+  }
+
+  /// The program tries a limited number of ports, so the daemon finds the last ones.
+  void use_all_ports() {
+    for (std::uint16_t port = 1; port <= kPortCount; ++port) {
+      agent_->send_from_vm(0, make_first_packet(port));
+      ASSERT_TRUE(agent_->take_sent_packets().at(0).lease_id.is_valid());
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, FlowOpeningTest,
+                         testing::Values(IpProtocol::Tcp, IpProtocol::Udp));
+
+TEST_P(FlowOpeningTest, DaemonUsesTheFlowThatTheProgramHasOpened) {
+  start_agent();
+  const std::optional<SentPacket> sent = run_outbound(make_first_packet(1));
+  ASSERT_TRUE(sent);
+  agent_->send_to_translator(0, make_first_packet(1));
+  EXPECT_EQ(agent_->take_sent_packets(), std::vector{*sent});
+  EXPECT_EQ(agent_->translator.get_counters().live_flow_count, 1U);
 }
 
-TEST_P(FlowOpeningTest, HeldOrStrayTupleLeavesItsDestinationToTheDaemon) {
-  start_agent();
-  const auto sent = send_request(0, 1, get_server(1));
-  agent_->send_from_border(
-      sent->lease_id,
-      make_datagram(get_server(9), {get_source(sent->bytes).address, 2 * kLeaseSpacing}));
-  ASSERT_TRUE(open_in_kernel());  // That packet had the wrong lease.
-  agent_->fast_path->receive_upcalls();
-  agent_->send_from_border(
-      LeaseId(2),
-      make_datagram(get_server(9), {get_source(sent->bytes).address, 2 * kLeaseSpacing}));
-  EXPECT_FALSE(run_request({kVmAddress, 9}, get_server(9)));
-
-  const Endpoint server{kServer.address, 443};
-  agent_->fast_path->receive_upcalls();
-  ASSERT_TRUE(send_request(1, 1, server));
-  agent_->translator.remove_vm(VmId(2), agent_->current_time);
-  ASSERT_TRUE(send_request(0, 5, get_server(5)) && open_in_kernel());
-  EXPECT_FALSE(run_request({kVmAddress, 9}, server));
+TEST_P(FlowOpeningTest, RefusesAboveTheFlowLimit) {
+  start_agent({.max_flows_per_vm = 2});
+  EXPECT_TRUE(opens_flow(1) && opens_flow(2));
+  expect_refusal(3, nat::RefusalReason::VmFlowLimit);
 }
 
-TEST_P(FlowOpeningTest, ConcurrentProgramsAndDaemonGiveEachSocketOneTupleOfItsOwn) {
+TEST_P(FlowOpeningTest, RefusesAPrivateDestination) {
   start_agent();
-  agent_->translator.set_control_plane_reachable(false, agent_->current_time);
-  using Binding = std::tuple<Endpoint, Endpoint, nat::VmIndex, std::uint16_t>;
-  constexpr int kSocketCount = 110;
-  std::atomic<int> current_socket = 0;
-  // The two VMs take turns, so that they also compete for each new destination.
-  const auto send_once = [&](int socket, bool is_daemon, std::set<Binding>& bindings) {
-    const auto vm_index = static_cast<nat::VmIndex>(socket % 2);
-    const auto port = static_cast<std::uint16_t>(100 + socket / 2);
-    std::optional<SentPacket> sent;
-    if (is_daemon) {
-      agent_->send_to_translator(vm_index, make_datagram({kVmAddress, port}, get_server(port)));
-      sent = agent_->take_sent_packets().at(0);
-    } else {
-      sent = run_request({kVmAddress, port}, get_server(port), vm_index);
-    }
-    if (sent) {
-      bindings.emplace(get_server(port), get_source(sent->bytes), vm_index, port);
-    }
-  };
-  std::vector<std::future<std::set<Binding>>> programs;
-  for (const int offset : {0, 1, 1}) {
-    programs.push_back(std::async(std::launch::async, [&, offset] {
-      std::set<Binding> bindings;
-      for (int socket = 0; socket < kSocketCount; socket = current_socket) {
-        send_once(socket ^ offset, false, bindings);
+  expect_refusal(1, nat::RefusalReason::ForbiddenDestination, {Ipv4Address(10, 9, 9, 9), 80});
+}
+
+TEST_P(FlowOpeningTest, LeavesAFlowWithoutAPortToALiveDaemonAndOtherwiseRefusesIt) {
+  start_agent();
+  use_all_ports();
+  EXPECT_FALSE(run_outbound(make_first_packet(1000)));
+  EXPECT_GT(agent_->read_program_counters()
+                .slow_path_packets[static_cast<std::size_t>(SlowPathReason::NeedsPort)],
+            0U);
+
+  agent_->fast_path->set_daemon_deadline(get_monotonic_time());
+
+  expect_refusal(1000, nat::RefusalReason::AgentDown);
+  EXPECT_TRUE(opens_flow(1000, {kServer.address, 80}));
+}
+
+TEST_P(FlowOpeningTest, OpensNothingOnWithdrawnLeasesOrForARemovedVm) {
+  start_agent();
+  for (std::uint16_t index = 1; index < AgentUnderTest::kLeasesPerVm; ++index) {
+    agent_->translator.withdraw_lease(LeaseId(index), get_monotonic_time());
+  }
+  agent_->run_timers();
+  for (std::uint16_t port = 1; port < 20; ++port) {
+    EXPECT_EQ(run_outbound(make_first_packet(port)).value().lease_id,
+              LeaseId(AgentUnderTest::kLeasesPerVm));
+  }
+  agent_->translator.remove_vm(VmId(1), get_monotonic_time());
+  EXPECT_FALSE(opens_flow(1) || opens_flow(100));
+}
+
+TEST_P(FlowOpeningTest, QueuesAnEventForTheFlowLog) {
+  start_agent({.flow_log = true});
+  const MonotonicTime start_time = get_monotonic_time();
+  ASSERT_TRUE(opens_flow(77));
+  std::vector<FlowEventRecord> records;
+  EventRing::open(agent_->get_maps().events).value()->read_records([&](const auto& record) {
+    records.push_back(record);
+  });
+  ASSERT_EQ(records.size(), 1U);
+  EXPECT_EQ(records[0].event, nat::FlowEvent::Created);
+  EXPECT_EQ(records[0].vm_id, 1U);
+  EXPECT_EQ(records[0].flow.private_port, 77);
+  EXPECT_GE(MonotonicTime(Duration(records[0].time_ns)), start_time);
+}
+
+TEST_P(FlowOpeningTest, ConcurrentProgramsGiveEachFlowOneTupleWhileTheTableGrows) {
+  constexpr std::uint16_t kServerCount = 120;
+  constexpr std::uint16_t kSocketCount = 100;
+  start_agent();
+  const std::size_t initial_size = agent_->translator.get_memory_usage();
+  // By server port and client port.
+  using Tuples = std::map<std::pair<std::uint16_t, std::uint16_t>, std::uint16_t>;
+  const auto open_flows = [this](std::uint16_t first_port, std::uint16_t step) {
+    Tuples tuples;
+    for (std::uint16_t server_port = 1000; server_port < 1000 + kServerCount; ++server_port) {
+      for (std::uint16_t port = first_port; port <= kSocketCount; port += step) {
+        std::optional<SentPacket> sent;
+        const Bytes packet = make_first_packet(port, {kServer.address, server_port});
+        EXPECT_TRUE(wait_until([&] { return (sent = run_outbound(packet)).has_value(); }));
+        tuples[{server_port, port}] = parse_valid_packet(sent.value().bytes).source.port;
       }
-      return bindings;
-    }));
-  }
-  std::set<Binding> bindings;
-  for (Random random(1); current_socket < kSocketCount; ++current_socket) {
-    const MonotonicTime send_time = get_monotonic_time() + random.draw_duration(0us, 20us);
-    while (get_monotonic_time() < send_time) {
     }
-    send_once(current_socket, true, bindings);
-    std::this_thread::sleep_for(1ms);
+    return tuples;
+  };
+  auto odd_flows = std::async(std::launch::async, open_flows, 1, 2);
+  auto even_flows = std::async(std::launch::async, open_flows, 2, 2);
+  while (odd_flows.wait_for(1ms) != std::future_status::ready ||
+         even_flows.wait_for(1ms) != std::future_status::ready) {
+    agent_->run_timers();
   }
-  for (auto& program : programs) {
-    bindings.merge(program.get());
+  Tuples tuples = odd_flows.get();
+  tuples.merge(even_flows.get());
+
+  std::set<std::pair<std::uint16_t, std::uint16_t>> public_tuples;
+  for (const auto& [ports, public_port] : tuples) {
+    public_tuples.emplace(ports.first, public_port);
   }
-  std::set<std::pair<Endpoint, Endpoint>> tuples;
-  for (const auto& [server, public_endpoint, vm_index, port] : bindings) {
-    tuples.emplace(server, public_endpoint);
-  }
-  EXPECT_EQ(std::ssize(bindings), kSocketCount);
-  EXPECT_EQ(std::ssize(tuples), kSocketCount);
+  EXPECT_EQ(public_tuples.size(), kServerCount * kSocketCount);
+  EXPECT_TRUE(open_flows(1, 1) == tuples);
+  EXPECT_GT(agent_->translator.get_memory_usage(), initial_size);
 }
 
-INSTANTIATE_TEST_SUITE_P(Destinations, FlowOpeningTest, testing::Bool());
+TEST_F(OpeningTest, ShiftsAConnectionOnARecentTupleInBothDirections) {
+  start_agent();
+  constexpr std::uint32_t kSequence = 5000;
+  const Bytes syn_options{1, 1, kTcpOptionTimestamp, 10, 0, 0, 0, 9, 0, 0, 0, 0};
+  const auto send_syn = [&](std::uint16_t port) {
+    agent_->send_from_vm(
+        0, make_segment({{kVmAddress, port}, kServer, kSequence, 0, kTcpSyn, 1000, syn_options}));
+    return agent_->take_sent_packets().at(0);
+  };
+  for (std::uint16_t port = 1; port <= kPortCount; ++port) {
+    const SentPacket syn = send_syn(port);
+    ASSERT_TRUE(
+        run_inbound(syn.lease_id, make_segment({kServer, parse_valid_packet(syn.bytes).source, 0,
+                                                kSequence + 1, kTcpRst | kTcpAck})));
+  }
+  const std::uint64_t opened_count = agent_->read_program_counters().opened_flows;
+
+  const SentPacket syn = send_syn(1000);
+  const std::uint8_t* header = &syn.bytes[sizeof(Ipv4Header)];
+  const std::uint32_t sequence = view_header<TcpHeader>(header).sequence.get();
+  ASSERT_EQ(agent_->read_program_counters().opened_flows, opened_count + 1);
+  EXPECT_TRUE(is_sequence_after(sequence, kSequence + 1));
+  EXPECT_TRUE(is_sequence_after(read_word(header, 24), 9));
+
+  Bytes reply_options{1, 1, kTcpOptionTimestamp, 10, 0, 0, 0, 1};
+  reply_options.insert(reply_options.end(), header + 24, header + 28);
+  const std::optional<Frame> reply = run_inbound(
+      syn.lease_id, make_segment({kServer, parse_valid_packet(syn.bytes).source, 0, sequence + 1,
+                                  kTcpSyn | kTcpAck, 1000, reply_options}));
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(parse_valid_packet(reply->packet).destination.port, 1000);
+  header = &reply->packet[sizeof(Ipv4Header)];
+  EXPECT_EQ(view_header<TcpHeader>(header).acknowledgment.get(), kSequence + 1);
+  EXPECT_EQ(read_word(header, 28), 9U);
+}
 
 }  // namespace
 }  // namespace blocknat::fastpath

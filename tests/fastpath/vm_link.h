@@ -20,6 +20,7 @@ class VmLink {
   std::vector<Bytes> receive_at_border() const;
 
   const FileDescriptor& get_daemon_socket() const { return daemon_socket_; }
+  void close_daemon_socket() { daemon_socket_.reset(); }
 
  private:
   FileDescriptor vm_socket_;

@@ -1,27 +1,39 @@
-// The agent's tc programs. They forward the packets of flows that the daemon has installed, and
-// open flows on the ports that it has offered. Every other packet goes to the daemon unchanged.
+// The agent's tc programs. They open, track and translate the flows of TCP and UDP in the VMs'
+// tables, also while no daemon runs. Every other packet goes to the daemon unchanged.
 
-#include "fastpath/bpf/flow_opening.h"
+#include "fastpath/bpf/bridge_port.h"
 #include "fastpath/bpf/guest_checksum.h"
 #include "fastpath/bpf/packet_rewrite.h"
+#include "fastpath/bpf/replies.h"
 
 using namespace blocknat;
 using namespace blocknat::fastpath;
 
-BLOCKNAT_BPF_MAP(settings_map, BPF_MAP_TYPE_ARRAY, AgentSettings, 1, BPF_F_MMAPABLE);
-// The daemon sets it to 1 after it has read the ring, and the next frame then wakes it.
-BLOCKNAT_BPF_MAP(wakeup_request, BPF_MAP_TYPE_ARRAY, uint64_t, 1, BPF_F_MMAPABLE);
+BLOCKNAT_SHARED_MAP(settings_map, uint32_t, AgentSettings);
 // Keyed by underlay address.
-BLOCKNAT_BPF_MAP(borders, BPF_MAP_TYPE_HASH, bool, 1024, 0);
-// From interface index to index in `vm_ports`.
-BLOCKNAT_BPF_MAP(port_indexes, BPF_MAP_TYPE_HASH, uint16_t, kMaxVmPortCount, 0);
-// Empty until the daemon starts to move the flows into the larger table of these programs.
-BLOCKNAT_BPF_MAP(successor_programs, BPF_MAP_TYPE_PROG_ARRAY, uint32_t, 2, 0);
+BLOCKNAT_SHARED_MAP(borders, uint32_t, bool);
+BLOCKNAT_SHARED_MAP(vm_ports, uint32_t, VmPort);
+// From interface index to VM index.
+BLOCKNAT_SHARED_MAP(interface_owners, uint32_t, uint32_t);
+BLOCKNAT_SHARED_MAP(lease_owners, uint64_t, LeaseOwners);
 
 namespace {
 
-/// A ring record has a constant size. This one fits a SYN or a DNS query.
-constexpr uint32_t kSmallFrameSize = 168;
+int pass_to_daemon(SlowPathReason reason) {
+  if (ProgramCounters* totals = find_element(program_counters, 0)) {
+    ++totals->slow_path_packets[static_cast<uint32_t>(reason)];
+  }
+  return kContinue;
+}
+
+int drop_packet() {
+  increment_counter(&ProgramCounters::dropped_packets);
+  return kDrop;
+}
+
+uint64_t read_clock() {
+  return call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
+}
 
 bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {
   return (address.raw != 0 &&
@@ -29,112 +41,266 @@ bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {
          find_element(borders, address.raw) != nullptr;
 }
 
-/// Returns null unless the frame's interface has an enabled port.
-const VmPort* find_port(const __sk_buff& buffer) {
-  const uint16_t* port_index = find_element(port_indexes, buffer.ifindex);
-  const VmPort* port = port_index != nullptr ? find_element(vm_ports, *port_index) : nullptr;
-  return port != nullptr && port->interface.interface_index == buffer.ifindex ? port : nullptr;
+/// Returns the port at `vm_index`, after copying it to `state`, or null unless it is enabled.
+const VmPort* load_port(uint32_t vm_index, PacketState& state) {
+  state.context.vm_index = vm_index;
+  const VmPort* port = find_element(vm_ports, state.context.vm_index);
+  if (port == nullptr) {
+    return nullptr;
+  }
+  state.port_version = flow::load_shared(port->version);
+  state.interface = port->interface;
+  return state.port_version % 2 != 0 ? port : nullptr;
 }
 
-int deliver_packet(const VmInterface& vm) {
-  if (vm.delivery == Delivery::ReceiveOnPeer) {
+/// Returns null unless the VmState with the port's index belongs to the port's VM.
+flow::VmState* find_attached_vm(const VmPort& port, const PacketState& state) {
+  flow::VmState* vm = flow::find_vm_state(state.context);
+  return vm != nullptr && vm->is_attached && vm->vm_id == port.vm_id ? vm : nullptr;
+}
+
+/// Returns false if the guest may have changed since load_port, so that the flow that was used may
+/// be another guest's (P1).
+bool is_port_unchanged(const VmPort& port, const PacketState& state) {
+  return flow::load_shared(port.version) == state.port_version;
+}
+
+/// Fills in the inputs of the flow code. Returns false if the packet is not plain.
+template <Direction PacketDirection>
+bool read_packet(__sk_buff& buffer, PacketState& state) {
+  constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
+  const PacketHeaders* packet = find_plain_packet(buffer, kOffset);
+  if (packet == nullptr) {
+    return false;
+  }
+  const Ipv4Header& ip = packet->ip;
+  const UdpHeader& ports = packet->udp;
+  flow::Context& context = state.context;
+  context.key = PacketDirection == Direction::Outbound
+                    ? flow::Key{ip.source.get(), ip.destination.get(), ports.source_port.get(),
+                                ports.destination_port.get(), ip.protocol}
+                    : flow::Key{ip.destination.get(), ip.source.get(), ports.destination_port.get(),
+                                ports.source_port.get(), ip.protocol};
+  context.time_ns = read_clock();
+  context.segment = {};
+  context.options = {};
+  state.length = ip.total_length.get();
+  state.has_tcp_header = false;
+  packet = ip.protocol == IpProtocol::Tcp ? find_header<PacketHeaders>(buffer, kOffset) : nullptr;
+  if (packet == nullptr) {
+    return true;
+  }
+  context.segment = read_tcp_segment(packet->tcp, state.length - sizeof(Ipv4Header));
+  state.tcp_header_length = packet->tcp.get_header_length();
+  return !flow::needs_tcp_options(context.segment.flags) ||
+         load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
+}
+
+/// Returns the size on the wire of the packet that read_packet has read, or of its largest segment.
+uint32_t get_wire_size(const __sk_buff& buffer, const PacketState& state) {
+  const uint32_t segment_size = get_segment_size(buffer);
+  return segment_size == 0 ? state.length
+                           : sizeof(Ipv4Header) + state.tcp_header_length + segment_size;
+}
+
+template <Direction PacketDirection>
+void count_forwarded_packet(const __sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
+  const uint32_t segment_count = static_cast<const volatile __sk_buff&>(buffer).gso_segs;
+  count_packet(PacketDirection == Direction::Outbound ? &Counters::outbound : &Counters::inbound,
+               state.length);
+  flow::count_traffic(vm, PacketDirection, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>(),
+                      segment_count + (segment_count == 0 ? 1 : 0), state.length);
+}
+
+/// On older kernels, a redirection to the peer leaves a frame of the VM marked as for another host.
+int send_to_vm(__sk_buff& buffer, const VmInterface& vm, bool may_redirect_to_peer = true) {
+  if (!set_ethernet_addresses(buffer, vm.ethernet)) {
+    return drop_packet();
+  }
+  if (vm.delivery == Delivery::ReceiveOnPeer && may_redirect_to_peer) {
     return call_helper<BPF_FUNC_redirect_peer, int>(vm.interface_index, uint64_t{0});
   }
   return redirect_packet(vm.interface_index, vm.delivery == Delivery::Receive ? BPF_F_INGRESS : 0);
 }
 
-/// Returns false if the frame exceeds `Capacity` bytes or the ring is full.
-template <uint32_t Capacity>
-bool copy_to_ring(__sk_buff& buffer, uint64_t port_handle) {
-  const uint64_t size = make_opaque(buffer.len);
-  if (size > Capacity) {
-    return false;
-  }
-  auto* upcall = call_helper<BPF_FUNC_ringbuf_reserve, FrameUpcall*>(
-      &upcalls, sizeof(FrameUpcall) + Capacity, uint64_t{0});
-  if (upcall == nullptr) {
-    return false;
-  }
-  *upcall = {port_handle, size};
-  if (size > 1) {
-    call_helper<BPF_FUNC_skb_load_bytes>(&buffer, 0, upcall + 1, size);
-  }
-  uint64_t* request = find_element(wakeup_request, 0);
-  const bool should_wake =
-      request == nullptr || __atomic_exchange_n(request, 0, __ATOMIC_SEQ_CST) != 0;
-  call_helper<BPF_FUNC_ringbuf_submit, void>(
-      upcall, uint64_t{should_wake ? BPF_RB_FORCE_WAKEUP : BPF_RB_NO_WAKEUP});
-  return true;
+int refuse_packet(__sk_buff& buffer, const PacketState& state) {
+  return replace_with_refusal(&buffer, state.context.key.protocol == IpProtocol::Tcp ? 1 : 0) != 0
+             ? send_to_vm(buffer, state.interface, /*may_redirect_to_peer=*/false)
+             : drop_packet();
 }
 
-/// The ring costs no system call. When it is full, each VM's packets overflow into its own socket,
-/// so one VM's flood does not drop another's.
-int pass_to_daemon(__sk_buff& buffer) {
-  const VmPort* port = find_port(buffer);
-  // The daemon learns the VM's MAC address from its socket.
-  if (port == nullptr || get_segment_size(buffer) != 0 ||
-      is_same_mac_address(port->interface.ethernet.destination, {})) {
-    return kContinue;
-  }
-  const uint64_t port_handle = port->port_handle;
-  const bool is_copied =
-      can_take_vm_frame(buffer, *port) && (copy_to_ring<kSmallFrameSize>(buffer, port_handle) ||
-                                           copy_to_ring<kMaxUpcallFrameSize>(buffer, port_handle));
-  return is_copied ? kConsumed : kContinue;
+}  // namespace
+
+// The verifier checks each of these once.
+
+BLOCKNAT_BPF_FUNCTION int track_outbound(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return static_cast<int>(vm != nullptr ? flow::track_packet<Direction::Outbound>(*context, *vm)
+                                        : flow::Verdict::Contended);
 }
 
-int handle_vm_frame(__sk_buff& buffer) {
-  const AgentSettings* settings = find_element(settings_map, 0);
-  FlowLookup lookup{};
-  if (settings == nullptr ||
-      !prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders)) ||
-      !start_lookup<Direction::Outbound>(buffer, *settings, lookup)) {
-    return kContinue;
+BLOCKNAT_BPF_FUNCTION int track_inbound(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return static_cast<int>(vm != nullptr ? flow::track_packet<Direction::Inbound>(*context, *vm)
+                                        : flow::Verdict::Contended);
+}
+
+BLOCKNAT_BPF_FUNCTION int open_outbound(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return static_cast<int>(vm != nullptr ? flow::open_flow(*context, *vm)
+                                        : flow::OpenResult::NeedsPort);
+}
+
+BLOCKNAT_BPF_FUNCTION int owns_source_address(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return vm != nullptr && flow::owns_address(*vm, context->key.local_address) ? 1 : 0;
+}
+
+namespace {
+
+/// The result of start_flow if the packet has a flow now. It is no verdict of a tc program.
+constexpr int kOpened = -2;
+
+/// Handles an outbound packet that has no flow.
+int start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& state,
+               flow::VmState& vm) {
+  flow::Context& context = state.context;
+  const bool is_daemon_dead = context.time_ns > settings.daemon_deadline_ns;
+  if (!flow::can_open_flow(context)) {
+    return is_daemon_dead && is_public_unicast(context.key.remote_address)
+               ? refuse_packet(buffer, state)
+               : pass_to_daemon(SlowPathReason::NoFlow);
   }
-  const PacketHeaders* packet = may_have_inner_partial_checksum(buffer)
-                                    ? nullptr
-                                    : find_plain_packet(buffer, kEthernetHeaderSize);
-  if (packet == nullptr) {
-    return kContinue;
+  const auto result = static_cast<flow::OpenResult>(open_outbound(&context));
+  if (result == flow::OpenResult::Opened) {
+    increment_counter(&ProgramCounters::opened_flows);
+    return kOpened;
   }
-  const TunnelRoute& route = settings->routes[lookup.hash.tag >> 31U];
-  const uint32_t length = packet->ip.total_length.get();
-  if (!can_encapsulate(packet->ip, get_wire_size(buffer, kEthernetHeaderSize, packet->ip), route) ||
-      !read_handshake_options<Direction::Outbound>(buffer, lookup)) {
-    return pass_to_daemon(buffer);
-  }
-  if (!match_flow<Direction::Outbound>(buffer, lookup)) {
-    jump_to_program(buffer, successor_programs, kOutboundProgramIndex);
-    if (!open_flow(buffer, *settings, lookup)) {
-      return pass_to_daemon(buffer);
+  if (result != flow::OpenResult::Refused) {
+    if (!is_daemon_dead) {
+      return result == flow::OpenResult::NeedsPort ? pass_to_daemon(SlowPathReason::NeedsPort)
+                                                   : pass_to_daemon(SlowPathReason::NeedsSpace);
     }
+    context.refusal_reason = flow::RefusalReason::AgentDown;
   }
-  const GuestChecksum checksum = secure_guest_checksum(buffer, lookup.key.protocol);
-  if (checksum == GuestChecksum::Unknown) {
-    return kContinue;
+  flow::count_refusal(context, vm, context.refusal_reason);
+  return refuse_packet(buffer, state);
+}
+
+/// Handles an IPv4 frame from the port's guest to its gateway. No check that can leave the packet
+/// to the daemon follows a change of its flow.
+int handle_vm_packet(__sk_buff& buffer, const AgentSettings& settings, const VmPort& port,
+                     PacketState& state) {
+  flow::Context& context = state.context;
+  const PacketHeaders* packet =
+      find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kMinPacketSize);
+  if (packet == nullptr) {
+    return pass_to_daemon(SlowPathReason::PacketType);
   }
-  if (checksum == GuestChecksum::Invalid ||
-      !rewrite_packet<Direction::Outbound>(buffer, lookup, settings->max_segment_size) ||
-      !encapsulate(buffer, length, settings->underlay_address, route, lookup.hash.bucket_index,
-                   tunnel::make_data_header(settings->host_id, lookup.lease_id))) {
-    return kDrop;
+  const uint32_t flow_hash = hash_packet(packet->ip, packet->udp);
+  if (!read_packet<Direction::Outbound>(buffer, state)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
   }
-  count_packet(&Counters::outbound, length);
+  flow::VmState* vm = find_attached_vm(port, state);
+  if (vm == nullptr ||
+      (context.key.local_address != vm->address && owns_source_address(&context) == 0)) {
+    return pass_to_daemon(SlowPathReason::UnknownSender);
+  }
+  const TunnelRoute& route = settings.routes[make_opaque(flow_hash >> 15U) % kBorderRouteCount];
+  if (route.next_hop.interface_index == 0) {
+    return pass_to_daemon(SlowPathReason::NoRoute);
+  }
+  if (get_wire_size(buffer, state) + sizeof(TunnelHeaders) > route.next_hop.mtu ||
+      state.length > kMaxIpv4PacketLength - sizeof(TunnelHeaders)) {
+    return pass_to_daemon(SlowPathReason::PacketSize);
+  }
+  const GuestChecksum checksum = secure_guest_checksum(buffer, context.key.protocol, state.length);
+  if (checksum != GuestChecksum::Safe) {
+    return checksum == GuestChecksum::Unknown ? pass_to_daemon(SlowPathReason::ChecksumOffload)
+                                              : drop_packet();
+  }
+  if (context.key.protocol != IpProtocol::Tcp || (context.segment.flags & kTcpSyn) != 0) {
+    context.random_bits = call_helper<BPF_FUNC_get_prandom_u32, uint32_t>();
+  }
+  if (const auto verdict = static_cast<flow::Verdict>(track_outbound(&context));
+      verdict == flow::Verdict::NoFlow) {
+    if (const int result = start_flow(buffer, settings, state, *vm); result != kOpened) {
+      return result;
+    }
+  } else if (verdict != flow::Verdict::Forward) {
+    return pass_to_daemon(SlowPathReason::FlowMismatch);
+  }
+  if (!is_port_unchanged(port, state) ||
+      !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size) ||
+      !encapsulate(buffer, state.length, settings.underlay_address, route, flow_hash,
+                   tunnel::make_data_header(settings.host_id, context.flow.lease_id))) {
+    return drop_packet();
+  }
+  count_forwarded_packet<Direction::Outbound>(buffer, state, *vm);
   return send_to_next_hop(buffer, route.next_hop);
 }
 
-/// Returns a frame for the gateway to the socket that has declined it. If the port has been
-/// disabled since then, its gateway is unknown, so the frame goes to both the socket and the
-/// bridge.
-int return_declined_frame(__sk_buff& buffer) {
+int handle_vm_frame(__sk_buff& buffer, const VmPort& port, PacketState& state) {
+  const AgentSettings* settings = find_element(settings_map, 0);
+  if (settings == nullptr) {
+    return kContinue;
+  }
+  if (!prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders))) {
+    const bool is_answered = read_clock() > settings->daemon_deadline_ns &&
+                             replace_with_arp_reply(buffer, state.interface);
+    return is_answered ? send_to_vm(buffer, state.interface, /*may_redirect_to_peer=*/false)
+                       : kContinue;
+  }
+  const auto* ethernet = find_header<EthernetAddresses>(buffer, 0);
+  if (ethernet == nullptr ||
+      !is_same_mac_address(ethernet->destination, state.interface.ethernet.source) ||
+      (port.may_take_every_frame == 0 && !is_declined_by_socket(buffer))) {
+    return kContinue;
+  }
+  if (!is_same_mac_address(ethernet->source, state.interface.ethernet.destination)) {
+    return pass_to_daemon(SlowPathReason::UnknownSender);
+  }
+  return handle_vm_packet(buffer, *settings, port, state);
+}
+
+/// The result of handle_reply if the VM has no flow for the packet. It is no verdict either.
+constexpr int kNoFlow = -3;
+
+/// Handles a tunnel data frame for one owner of its lease.
+int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_index,
+                 PacketState& state) {
+  const VmPort* port = load_port(vm_index, state);
+  flow::VmState* vm = port != nullptr ? find_attached_vm(*port, state) : nullptr;
+  if (vm == nullptr) {
+    return kNoFlow;
+  }
+  if (get_wire_size(buffer, state) > state.interface.max_packet_size) {
+    return pass_to_daemon(SlowPathReason::PacketSize);
+  }
+  if (const auto verdict = static_cast<flow::Verdict>(track_inbound(&state.context));
+      verdict != flow::Verdict::Forward) {
+    return verdict == flow::Verdict::NoFlow ? kNoFlow
+                                            : pass_to_daemon(SlowPathReason::FlowMismatch);
+  }
+  if (!is_port_unchanged(*port, state) ||
+      !rewrite_packet<Direction::Inbound>(buffer, state, settings.max_segment_size) ||
+      !decapsulate(buffer)) {
+    return drop_packet();
+  }
+  count_forwarded_packet<Direction::Inbound>(buffer, state, *vm);
+  return send_to_vm(buffer, state.interface);
+}
+
+/// Returns a frame for the gateway to the socket that has declined it. Without `interface` the
+/// gateway is unknown, so the frame goes to both the socket and the bridge.
+int return_declined_frame(__sk_buff& buffer, const VmInterface* interface) {
   if (!is_declined_by_socket(buffer)) {
     return kContinue;
   }
-  const VmPort* port = find_port(buffer);
   const auto* ethernet = find_header<EthernetAddresses>(buffer, 0);
   const bool is_for_bridge =
-      port != nullptr && ethernet != nullptr &&
-      !is_same_mac_address(ethernet->destination, port->interface.ethernet.source);
+      interface != nullptr && ethernet != nullptr &&
+      !is_same_mac_address(ethernet->destination, interface->ethernet.source);
   return is_for_bridge ? kContinue : recirculate_frame(buffer);
 }
 
@@ -154,13 +320,20 @@ extern "C" [[gnu::section("socket")]] uint32_t filter_bridge_port(__sk_buff* con
 /// Runs on the packets that a VM sends.
 BLOCKNAT_TC_PROGRAM int forward_outbound(__sk_buff* context) {
   __sk_buff& buffer = *context;
-  if (is_recirculated(buffer)) {
-    buffer.mark = 0;
-    return find_port(buffer) != nullptr ? kConsumed : kContinue;
+  PacketState* state = find_element(packet_state, 0);
+  if (state == nullptr) {
+    return kContinue;
   }
-  int verdict = handle_vm_frame(buffer);
+  const uint32_t* vm_index = find_element(interface_owners, buffer.ifindex);
+  const VmPort* port = vm_index != nullptr ? load_port(*vm_index, *state) : nullptr;
+  const bool has_port = port != nullptr && state->interface.interface_index == buffer.ifindex;
+  if (is_recirculated(buffer)) {
+    static_cast<volatile __sk_buff&>(buffer).mark = 0;
+    return has_port ? kConsumed : kContinue;
+  }
+  int verdict = has_port ? handle_vm_frame(buffer, *port, *state) : kContinue;
   if (verdict == kContinue) {
-    verdict = return_declined_frame(buffer);
+    verdict = return_declined_frame(buffer, has_port ? &state->interface : nullptr);
   }
   set_declining_interface(0);
   return verdict;
@@ -170,36 +343,33 @@ BLOCKNAT_TC_PROGRAM int forward_outbound(__sk_buff* context) {
 BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
   __sk_buff& buffer = *context;
   const AgentSettings* settings = find_element(settings_map, 0);
-  FlowLookup lookup{};
   if (settings == nullptr ||
-      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders)) ||
-      !start_lookup<Direction::Inbound>(buffer, *settings, lookup)) {
+      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
     return kContinue;
   }
   const TunnelHeaders* outer =
       find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
-  if (outer == nullptr || outer->data.get_host_id() != settings->host_id ||
+  PacketState* state = outer != nullptr ? find_element(packet_state, 0) : nullptr;
+  if (state == nullptr) {
+    return kContinue;
+  }
+  state->context.lease_id = outer->data.get_lease_id();
+  const LeaseOwners* owners = find_element(lease_owners, state->context.lease_id);
+  if (owners == nullptr || outer->data.get_host_id() != settings->host_id ||
       !is_border(*settings, outer->ip.source)) {
-    return kContinue;
+    return pass_to_daemon(SlowPathReason::UnknownSender);
   }
-  const PacketHeaders* packet = find_plain_packet(buffer, kInnerPacketOffset);
-  if (packet == nullptr) {
-    return kContinue;
+  if (!read_packet<Direction::Inbound>(buffer, *state)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
   }
-  lookup.wire_size = get_wire_size(buffer, kInnerPacketOffset, packet->ip);
-  lookup.lease_id = outer->data.get_lease_id();
-  const uint32_t length = packet->ip.total_length.get();
-  if (!read_handshake_options<Direction::Inbound>(buffer, lookup)) {
-    return kContinue;
+#pragma nounroll
+  for (const uint16_t& vm_index : owners->vm_indexes) {
+    if (vm_index == 0) {
+      break;
+    }
+    if (const int verdict = handle_reply(buffer, *settings, vm_index, *state); verdict != kNoFlow) {
+      return verdict;
+    }
   }
-  if (!match_flow<Direction::Inbound>(buffer, lookup)) {
-    jump_to_program(buffer, successor_programs, kInboundProgramIndex);
-    return kContinue;
-  }
-  if (!rewrite_packet<Direction::Inbound>(buffer, lookup, settings->max_segment_size) ||
-      !decapsulate(buffer) || !set_ethernet_addresses(buffer, lookup.vm.ethernet)) {
-    return kDrop;
-  }
-  count_packet(&Counters::inbound, length);
-  return deliver_packet(lookup.vm);
+  return pass_to_daemon(SlowPathReason::NoFlow);
 }

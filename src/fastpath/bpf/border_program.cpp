@@ -2,7 +2,7 @@
 // other packet, unchanged, to the stack and the daemon.
 
 #include "fastpath/bpf/border_maps.h"
-#include "fastpath/bpf/checksum_offload.h"
+#include "fastpath/bpf/inner_checksum.h"
 #include "packet/address_class.h"
 
 using namespace blocknat;

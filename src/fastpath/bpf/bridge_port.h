@@ -20,17 +20,19 @@ inline void set_declining_interface(uint32_t interface_index) {
   }
 }
 
-inline bool is_declined_by_socket(const __sk_buff& buffer) {
+// The verifier accepts only plain accesses to the context, which volatile guarantees.
+
+inline bool is_declined_by_socket(const volatile __sk_buff& buffer) {
   const uint32_t* interface_index = find_element(declined_frame, 0);
   return interface_index != nullptr && *interface_index == buffer.ifindex;
 }
 
-inline bool is_recirculated(const __sk_buff& buffer) {
+inline bool is_recirculated(const volatile __sk_buff& buffer) {
   return buffer.mark == kRecirculatedMark;
 }
 
 /// Makes the interface receive the frame a second time, for the socket.
-inline int recirculate_frame(__sk_buff& buffer) {
+inline int recirculate_frame(volatile __sk_buff& buffer) {
   buffer.mark = kRecirculatedMark;
   return redirect_packet(buffer.ifindex, BPF_F_INGRESS);
 }

@@ -24,9 +24,6 @@ struct PacketHeaders {
   };
 
   bool is_tcp() const { return ip.protocol == IpProtocol::Tcp; }
-  bool is_syn_with_options() const {
-    return is_tcp() && (tcp.flags & kTcpSyn) != 0 && tcp.get_header_length() > sizeof(TcpHeader);
-  }
 };
 
 inline constexpr uint32_t kMinPacketSize = sizeof(Ipv4Header) + sizeof(UdpHeader);

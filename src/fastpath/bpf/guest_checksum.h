@@ -8,27 +8,12 @@
 
 #include <asm-generic/errno-base.h>
 
-#include "fastpath/bpf/checksum_offload.h"
+#include "fastpath/bpf/inner_checksum.h"
 
 namespace blocknat::fastpath {
 
 /// The most that bpf_csum_diff sums in one call on Linux 6.1.
 inline constexpr uint32_t kChecksumChunkSize = 512;
-
-/// A packet from its TCP or UDP header on, with room for padding.
-struct TransportCopy {
-  static constexpr uint32_t kMaxSize = 1U << 14U;
-  static_assert(kMaxSize >= kMaxTunnelRouteMtu);
-
-  uint8_t bytes[kMaxSize + 8];
-};
-
-}  // namespace blocknat::fastpath
-
-BLOCKNAT_BPF_MAP(transport_copy, BPF_MAP_TYPE_PERCPU_ARRAY, blocknat::fastpath::TransportCopy, 1,
-                 0);
-
-namespace blocknat::fastpath {
 
 enum class GuestChecksum : int {
   /// No device will write before the packet's own checksum field.
@@ -56,18 +41,12 @@ inline uint16_t compute_device_checksum(TransportCopy& copy, uint64_t size) {
 
 /// Returns a GuestChecksum for an unsegmented frame with a pending checksum, which it may complete.
 // NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
-BLOCKNAT_BPF_FUNCTION int probe_checksum_position(__sk_buff* buffer, int is_tcp) {
-  constexpr uint32_t kTransportOffset = kEthernetHeaderSize + sizeof(Ipv4Header);
+BLOCKNAT_BPF_FUNCTION int probe_checksum_position(__sk_buff* buffer, int is_tcp,
+                                                  uint32_t packet_length) {
   const uint32_t field_offset = get_checksum_offset(is_tcp != 0) - sizeof(Ipv4Header);
   TransportCopy* copy = find_element(transport_copy, 0);
-  const uint64_t last_index = uint64_t{buffer->len} - kTransportOffset - 1;
-  if (copy == nullptr || last_index >= kMaxTunnelRouteMtu) {
-    return static_cast<int>(GuestChecksum::Unknown);
-  }
-  // The verifier of Linux 6.1 does not apply that comparison to a copy on the stack, so the
-  // remainder proves the bounds.
-  const uint64_t size = make_opaque(last_index) % TransportCopy::kMaxSize + 1;
-  if (call_helper<BPF_FUNC_skb_load_bytes>(buffer, kTransportOffset, copy, size) != 0) {
+  const uint64_t size = copy != nullptr ? copy_transport_packet(*buffer, *copy) : 0;
+  if (size == 0 || (is_tcp == 0 && is_tunnel_datagram(*buffer, packet_length))) {
     return static_cast<int>(GuestChecksum::Unknown);
   }
   if (const int error = call_helper<BPF_FUNC_skb_change_tail, int>(
@@ -84,12 +63,13 @@ BLOCKNAT_BPF_FUNCTION int probe_checksum_position(__sk_buff* buffer, int is_tcp)
 }
 
 /// The kernel itself checks the position in a frame with segmentation offload.
-inline GuestChecksum secure_guest_checksum(__sk_buff& buffer, IpProtocol protocol) {
+inline GuestChecksum secure_guest_checksum(__sk_buff& buffer, IpProtocol protocol,
+                                           uint32_t packet_length) {
   if (get_segment_size(buffer) != 0 || !has_pending_checksum(buffer)) {
     return GuestChecksum::Safe;
   }
   return static_cast<GuestChecksum>(
-      probe_checksum_position(&buffer, protocol == IpProtocol::Tcp ? 1 : 0));
+      probe_checksum_position(&buffer, protocol == IpProtocol::Tcp ? 1 : 0, packet_length));
 }
 
 }  // namespace blocknat::fastpath

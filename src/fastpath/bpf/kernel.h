@@ -30,8 +30,18 @@ inline uint64_t make_opaque(uint64_t value) {
 
 /// Returns null if `map` has no such key.
 template <typename Map>
-typename Map::Value* find_element(Map& map, uint32_t key) {
+typename Map::Value* find_element(Map& map, typename Map::Key key) {
   return call_helper<BPF_FUNC_map_lookup_elem, typename Map::Value*>(&map, &key);
+}
+
+/// Calls `visit(index)` for each index below `count`, until it returns true. The verifier checks
+/// the body once.
+template <typename Visitor>
+void repeat_until(uint32_t count, Visitor visit) {
+  long (*const callback)(uint32_t, Visitor*) = [](uint32_t index, Visitor* visitor) -> long {
+    return (*visitor)(index) ? 1 : 0;
+  };
+  call_helper<BPF_FUNC_loop, void>(count, callback, &visit, uint64_t{0});
 }
 
 /// Continues with the program at `index` of `programs`. Returns only if there is none.
@@ -52,6 +62,7 @@ inline int redirect_packet(uint32_t interface_index, uint64_t flags = 0) {
 #define BLOCKNAT_BPF_MAP(name, map_type, value_type, capacity, flags) \
   extern "C" {                                                        \
   struct name##_definition {                                          \
+    using Key = uint32_t;                                             \
     using Value = value_type;                                         \
     int (*type)[map_type];                                            \
     int (*key_size)[sizeof(uint32_t)];                                \
@@ -60,6 +71,17 @@ inline int redirect_packet(uint32_t interface_index, uint64_t flags = 0) {
     int (*map_flags)[flags];                                          \
   } name [[gnu::section(".maps")]];                                   \
   }                                                                   \
+  static_assert(true)
+
+/// Declares a map that the loader passes in. The verifier sees that map, and not this definition.
+#define BLOCKNAT_SHARED_MAP(name, key_type, value_type) \
+  extern "C" {                                          \
+  struct name##_definition {                            \
+    using Key = key_type;                               \
+    using Value = value_type;                           \
+    int (*type)[BPF_MAP_TYPE_ARRAY];                    \
+  } name [[gnu::section(".maps")]];                     \
+  }                                                     \
   static_assert(true)
 // NOLINTEND(bugprone-macro-parentheses,misc-definitions-in-headers)
 

@@ -2,88 +2,49 @@
 
 // The agent program's changes to a packet's addresses, ports, options and checksums.
 
+#include "agent/flow/identification.h"
 #include "fastpath/bpf/checksum_offload.h"
-#include "fastpath/bpf/flow_tracking.h"
+#include "fastpath/bpf/tcp_header.h"
 
 namespace blocknat::fastpath {
 
-/// A TCP header on the stack. The mask proves each index to the verifier.
-struct TcpHeaderCopy {
-  uint8_t bytes[64];
+using flow::Direction;
 
-  uint8_t operator[](uint64_t index) const { return bytes[make_opaque(index) % sizeof bytes]; }
-};
-
-/// Returns the window scale option of the SYN whose TCP header is at `offset`. Returns -1 if an MSS
-/// option is not the first, where every common stack puts it and clamp_segment_size looks for it.
-// NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
-BLOCKNAT_BPF_FUNCTION int read_syn_options(__sk_buff* buffer, uint32_t offset, uint64_t length) {
-  TcpHeaderCopy header{};
-  // This form proves both bounds of the length to the verifier of Linux 6.1.
-  const uint64_t option_length = make_opaque(length - sizeof(TcpHeader));
-  if (option_length > sizeof header - sizeof(TcpHeader)) {
-    return -1;
-  }
-  length = option_length + sizeof(TcpHeader);
-  if (call_helper<BPF_FUNC_skb_load_bytes>(buffer, offset, &header, length) != 0) {
-    return -1;
-  }
-  bool is_supported = true;
-  const uint8_t window_scale = parse_syn_options(header, length, [&](uint32_t value_offset) {
-    is_supported &= value_offset == sizeof(TcpHeader) + 2;
-  });
-  return is_supported ? window_scale : -1;
-}
-
-/// Sets `lookup.window_scale`. Returns false if the packet is a SYN with unsupported options.
 template <Direction PacketDirection>
-bool read_handshake_options(__sk_buff& buffer, FlowLookup& lookup) {
-  constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
-  const auto* packet = find_header<PacketHeaders>(buffer, kOffset);
-  const int window_scale =
-      packet != nullptr && packet->is_syn_with_options()
-          ? read_syn_options(&buffer, kOffset + sizeof(Ipv4Header), packet->tcp.get_header_length())
-          : kNoWindowScale;
-  lookup.window_scale = window_scale;
-  return window_scale >= 0;
+constexpr uint32_t kPacketOffset =
+    PacketDirection == Direction::Outbound ? kEthernetHeaderSize : kInnerPacketOffset;
+
+// NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
+BLOCKNAT_BPF_FUNCTION uint32_t take_identification(flow::Context* context) {
+  flow::VmState* const vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return vm != nullptr ? flow::choose_identification(*context, *vm).value : 0;
 }
 
-/// Returns the change of the packet's sum.
-inline uint64_t clamp_segment_size(__sk_buff& buffer, uint32_t offset, uint16_t max_segment_size) {
-  struct Handshake {
-    PacketHeaders headers;
-    uint8_t option_kind;
-    uint8_t option_length;
-    BigEndian<uint16_t> option_value;
-  };
-  auto* packet = find_header<Handshake>(buffer, offset);
-  if (packet == nullptr || !packet->headers.is_syn_with_options() ||
-      packet->option_kind != kTcpOptionMaxSegmentSize || packet->option_length != 4 ||
-      packet->option_value.get() <= max_segment_size) {
-    return 0;
-  }
-  const uint16_t old_value = packet->option_value.raw;
-  packet->option_value.set(max_segment_size);
-  return get_checksum_delta(old_value, packet->option_value.raw);
-}
+/// The changes of a packet's sums.
+struct ChecksumDeltas {
+  uint64_t address;
+  uint64_t transport;
+};
 
 /// Replaces the VM's side of the addresses and ports, and finishes the IP header.
 template <Direction PacketDirection>
-void rewrite_headers(PacketHeaders& packet, const FlowLookup& lookup) {
+ChecksumDeltas rewrite_headers(PacketHeaders& packet, flow::Context& context) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   Ipv4Header& ip = packet.ip;
-  (kIsOutbound ? ip.source : ip.destination).raw = lookup.translated_address;
-  (kIsOutbound ? packet.udp.source_port : packet.udp.destination_port).raw = lookup.translated_port;
-  uint64_t delta = get_checksum_delta(lookup.key.local_address, lookup.translated_address);
-  if (kIsOutbound && !ip.has_dont_fragment() && ip.total_length.get() > kMaxUnfragmentedLength) {
-    // Hosts share the source address, so the ID of a packet that may be fragmented is a port of its
-    // block.
-    const uint16_t old_identification = ip.identification.raw;
-    ip.identification.set(convert_byte_order(lookup.translated_port) ^
-                          (ip.identification.get() & (lookup.vm.block_size - 1)));
-    delta += get_checksum_delta(old_identification, ip.identification.raw);
+  BigEndian<uint32_t>& address = kIsOutbound ? ip.source : ip.destination;
+  BigEndian<uint16_t>& port = kIsOutbound ? packet.udp.source_port : packet.udp.destination_port;
+  const uint32_t old_address = address.raw;
+  const uint16_t old_port = port.raw;
+  const uint16_t old_identification = ip.identification.raw;
+  address.set(kIsOutbound ? context.flow.public_address : context.flow.private_address);
+  port.set(kIsOutbound ? context.flow.public_port : context.flow.private_port);
+  if (kIsOutbound && flow::needs_identification(ip)) {
+    ip.identification.set(take_identification(&context));
   }
-  finish_forwarding(ip, delta);
+  const uint64_t address_delta = get_checksum_delta(old_address, address.raw);
+  finish_forwarding(ip,
+                    address_delta + get_checksum_delta(old_identification, ip.identification.raw));
+  return {address_delta, get_checksum_delta(old_port, port.raw)};
 }
 
 /// Returns true if the packet's own checksum is left to a device.
@@ -107,22 +68,26 @@ bool is_checksum_partial(__sk_buff& buffer) {
 
 /// Translates the packet in place, an inbound one before its decapsulation.
 template <Direction PacketDirection>
-bool rewrite_packet(__sk_buff& buffer, const FlowLookup& lookup, uint16_t max_segment_size) {
+bool rewrite_packet(__sk_buff& buffer, PacketState& state, uint16_t max_segment_size) {
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
-  const bool is_tcp = lookup.key.protocol == IpProtocol::Tcp;
+  flow::Context& context = state.context;
+  const bool is_tcp = context.key.protocol == IpProtocol::Tcp;
   const bool is_partial = is_checksum_partial<PacketDirection>(buffer);
+  int option_delta = 0;
+  if (is_tcp &&
+      ((context.segment.flags & kTcpSyn) != 0 || !flow::get_tcp_shift(context.flow).is_zero())) {
+    option_delta = rewrite_tcp_header(&buffer, kOffset + sizeof(Ipv4Header),
+                                      PacketDirection == Direction::Outbound, max_segment_size);
+  }
+  // The verifier of an older kernel does not know that the call has invalidated packet pointers.
   auto* packet = find_header<PacketHeaders>(buffer, kOffset, kMinPacketSize);
   uint16_t* checksum = find_transport_checksum(buffer, kOffset, is_tcp);
-  if (packet == nullptr || checksum == nullptr) {
+  if (option_delta < 0 || packet == nullptr || checksum == nullptr) {
     return false;
   }
-  rewrite_headers<PacketDirection>(*packet, lookup);
+  const auto [address_delta, port_delta] = rewrite_headers<PacketDirection>(*packet, context);
   const uint16_t old_checksum = *checksum;
-  const uint64_t address_delta =
-      get_checksum_delta(lookup.key.local_address, lookup.translated_address);
-  const uint64_t transport_delta =
-      get_checksum_delta(lookup.key.local_port, lookup.translated_port) +
-      clamp_segment_size(buffer, kOffset, max_segment_size);
+  const uint64_t transport_delta = port_delta + option_delta;
   if (is_partial) {
     *checksum = fold_checksum(old_checksum + address_delta);
   } else if (is_tcp) {

@@ -59,6 +59,7 @@ class EthernetGateway {
 
   /// The destination is the source of the last accepted packet with the VM's address, or zero.
   const EthernetHeader& get_outgoing_header() const { return outgoing_header_; }
+  Ipv4Address get_next_hop() const { return next_hop_; }
   void set_vm_mac_address(const MacAddress& mac_address);
   /// Returns true once after another station has started to use the VM's address.
   bool take_station_change() { return std::exchange(has_station_changed_, false); }

@@ -1,0 +1,1 @@
+blocknat_add_library(agent_runtime DEPENDS blocknat_agent blocknat_fastpath blocknat_io)

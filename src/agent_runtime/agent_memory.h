@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+
+#include "agent_runtime/checkpoint_store.h"
+#include "fastpath/agent/kernel_table_store.h"
+#include "protocol/handover.pb.h"
+
+namespace blocknat::agent {
+
+struct MemoryOptions {
+  /// Empty if the host has no network devices, and therefore no use for BPF maps.
+  std::filesystem::path pin_directory;
+  std::filesystem::path memory_file;
+};
+
+/// What an agent leaves to its successor within one boot: one host's flow tables, its checkpoint,
+/// and the programs that use the tables. An incarnation lasts as long as this memory (S0).
+class AgentMemory {
+ public:
+  /// Uses BPF maps if the machine permits, and a memory file otherwise. If the location in
+  /// `options` is unusable, the memory is private: it outlives a reload, but not the process.
+  /// `private_descriptor` is get_private_descriptor before the reload, or -1.
+  static Result<std::unique_ptr<AgentMemory>> open(const MemoryOptions& options,
+                                                   int private_descriptor);
+
+  /// Returns nothing unless a predecessor with this memory layout had an incarnation of the host.
+  std::optional<proto::HandoverHost> load_checkpoint(const std::string& host_name) const;
+  Status save_checkpoint(const proto::HandoverHost& checkpoint);
+  /// Stops every predecessor's programs, and frees their tables. When it returns, no packet can
+  /// pass under their leases (S7). The table store must not be open.
+  void erase();
+  /// Call it once. The store lives as long as this object.
+  Result<nat::TableStore*> open_table_store();
+
+  /// Both are null without BPF maps.
+  const fastpath::PinDirectory* get_pins() const { return pins_ ? &*pins_ : nullptr; }
+  fastpath::KernelTableStore* get_kernel_store() const { return kernel_store_; }
+  /// Returns why get_pins is null.
+  const std::string& get_bpf_error() const { return bpf_error_; }
+  /// Identifies the memory among those of this machine.
+  const std::string& get_location() const { return location_; }
+  int get_private_descriptor() const { return private_descriptor_.get(); }
+
+ private:
+  Status open_pins(const std::filesystem::path& path);
+  Status open_file(const std::filesystem::path& path);
+  /// Calls `open_path` for `path` or, if that fails, for the private descriptor, which it may
+  /// create.
+  Status open_location(const std::filesystem::path& path,
+                       Status (AgentMemory::*open_path)(const std::filesystem::path&),
+                       const std::function<FileDescriptor()>& create_private_descriptor);
+
+  FileDescriptor private_descriptor_;
+  FileDescriptor pin_lock_;
+  std::string location_;
+  std::string bpf_error_;
+  std::optional<fastpath::PinDirectory> pins_;
+  std::unique_ptr<RegionStore> regions_;
+  std::optional<CheckpointStore> checkpoints_;
+  std::unique_ptr<nat::TableStore> table_store_;
+  fastpath::KernelTableStore* kernel_store_ = nullptr;
+};
+
+}  // namespace blocknat::agent

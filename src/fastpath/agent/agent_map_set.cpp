@@ -1,0 +1,58 @@
+#include "fastpath/agent/agent_map_set.h"
+
+#include "fastpath/agent/pinned_regions.h"
+
+namespace blocknat::fastpath {
+namespace {
+
+template <typename Value>
+MapDefinition define_array(std::uint32_t capacity) {
+  static_assert(sizeof(Value) % 8 == 0, "the kernel pads array elements to 8 bytes");
+  return {.value_size = sizeof(Value), .capacity = capacity, .flags = BPF_F_MMAPABLE};
+}
+
+template <typename Key, typename Value>
+MapDefinition define_hash(std::uint32_t capacity) {
+  return {BPF_MAP_TYPE_HASH, sizeof(Key), sizeof(Value), capacity, BPF_F_NO_PREALLOC};
+}
+
+template <typename Value>
+MapDefinition define_per_cpu_value() {
+  return {.type = BPF_MAP_TYPE_PERCPU_ARRAY, .value_size = sizeof(Value)};
+}
+
+}  // namespace
+
+Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
+  BLOCKNAT_ASSIGN_OR_RETURN(table,
+                            BpfMap::create(PinnedRegions::define_array(1, sizeof(flow::Bucket))));
+  const std::initializer_list<std::tuple<const char*, BpfMap AgentMapSet::*, MapDefinition>> rows{
+      {"settings_map", &AgentMapSet::settings, define_array<AgentSettings>(1)},
+      {"borders", &AgentMapSet::borders, define_hash<std::uint32_t, bool>(kMaxBorderCount)},
+      {"vm_ports", &AgentMapSet::vm_ports, define_array<VmPort>(kMaxVmCount)},
+      {"interface_owners", &AgentMapSet::interface_owners,
+       define_hash<std::uint32_t, std::uint32_t>(2 * kMaxVmCount)},
+      {"lease_owners", &AgentMapSet::lease_owners,
+       define_hash<std::uint64_t, LeaseOwners>(kMaxLeaseCount)},
+      {"vm_states", &AgentMapSet::vm_states, define_array<flow::VmState>(kMaxVmCount)},
+      {"vm_tables",
+       &AgentMapSet::vm_tables,
+       {.type = BPF_MAP_TYPE_ARRAY_OF_MAPS,
+        .value_size = sizeof(int),
+        .capacity = 2 * kMaxVmCount,
+        .inner_descriptor = table.get_descriptor()}},
+      {"counters", &AgentMapSet::counters, define_per_cpu_value<Counters>()},
+      {"program_counters", &AgentMapSet::program_counters, define_per_cpu_value<ProgramCounters>()},
+      {"declined_frame", &AgentMapSet::declined_frame, define_per_cpu_value<std::uint32_t>()},
+      {"events", &AgentMapSet::events, {BPF_MAP_TYPE_RINGBUF, 0, 0, kEventRingSize}}};
+  AgentMapSet maps;
+  for (const auto& [name, member, definition] : rows) {
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        map, BpfMap::open_or_create(pins, kPinPrefix + std::string(name), definition));
+    maps.descriptors[name] = map.get_descriptor();
+    maps.*member = std::move(map);
+  }
+  return maps;
+}
+
+}  // namespace blocknat::fastpath

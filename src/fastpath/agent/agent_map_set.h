@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "fastpath/bpf/agent_maps.h"
+#include "fastpath/bpf_map.h"
+
+namespace blocknat::fastpath {
+
+/// The pinned maps that an agent shares with its own programs and with those of its predecessor.
+struct AgentMapSet {
+  static constexpr const char* kPinPrefix = "map-";
+
+  /// Creates the maps that `pins` lacks.
+  static Result<AgentMapSet> open(const PinDirectory& pins);
+
+  /// Keyed by the maps' names in the programs.
+  std::map<std::string, int> descriptors;
+  BpfMap settings;
+  BpfMap borders;
+  BpfMap vm_ports;
+  BpfMap interface_owners;
+  BpfMap lease_owners;
+  BpfMap vm_states;
+  BpfMap vm_tables;
+  BpfMap counters;
+  BpfMap program_counters;
+  BpfMap declined_frame;
+  BpfMap events;
+};
+
+}  // namespace blocknat::fastpath

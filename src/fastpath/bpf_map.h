@@ -1,0 +1,70 @@
+#pragma once
+
+#include <linux/bpf.h>
+
+#include <array>
+#include <bit>
+#include <set>
+#include <span>
+
+#include "fastpath/pin_directory.h"
+
+namespace blocknat::fastpath {
+
+struct MapDefinition {
+  bpf_map_type type = BPF_MAP_TYPE_ARRAY;
+  std::uint32_t key_size = sizeof(std::uint32_t);
+  std::uint32_t value_size = 0;
+  std::uint32_t capacity = 1;
+  std::uint32_t flags = 0;
+  /// For a map of maps: a map like those that it will hold.
+  int inner_descriptor = 0;
+};
+
+/// A BPF map that needs no loaded program. A BPF_F_MMAPABLE array is also mapped into memory.
+class BpfMap {
+ public:
+  static Result<BpfMap> create(const MapDefinition& definition);
+  /// Fails if `pins` has no map of that name.
+  static Result<BpfMap> open(const PinDirectory& pins, const std::string& name);
+  /// Returns the pinned map, after creating and pinning it if there is none.
+  static Result<BpfMap> open_or_create(const PinDirectory& pins, const std::string& name,
+                                       const MapDefinition& definition);
+
+  /// Returns the keys of a hash map.
+  template <typename Key>
+  std::set<Key> list_keys() const {
+    std::set<Key> keys;
+    for (Key key{}; find_next_key(keys.empty() ? nullptr : &key, &key);) {
+      keys.insert(key);
+    }
+    return keys;
+  }
+  /// Returns the sums over all CPUs of a per-CPU value that consists of 64-bit counters.
+  template <typename Value>
+  Value sum_counters() const {
+    std::array<std::uint64_t, sizeof(Value) / sizeof(std::uint64_t)> sums{};
+    add_counters(sums);
+    return std::bit_cast<Value>(sums);
+  }
+  Status store_value(const void* key, const void* value) const;
+  void erase_key(const void* key) const;
+
+  int get_descriptor() const { return descriptor_->get(); }
+  template <typename Element>
+  std::span<Element> get_elements() const {
+    return {static_cast<Element*>(memory_.get()), size_ / sizeof(Element)};
+  }
+
+ private:
+  static Result<BpfMap> adopt_descriptor(FileDescriptor descriptor);
+
+  bool find_next_key(const void* key, void* next_key) const;
+  void add_counters(std::span<std::uint64_t> sums) const;
+
+  std::shared_ptr<FileDescriptor> descriptor_;
+  std::shared_ptr<void> memory_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace blocknat::fastpath
