@@ -2,77 +2,87 @@
 
 #include <array>
 
-#include "packet/address_class.h"
-
 namespace blocknat::nat {
 namespace {
 
 using ErrorBuffer = std::array<std::uint8_t, kMaxIcmpErrorLength>;
 
-constexpr std::uint32_t kRemoteErrorsPerSecond = 1000;
-/// The source of ICMP errors from a translator that has no address of its own (RFC 7600).
-constexpr Ipv4Address kDummyAddress{192, 0, 0, 8};
-
-bool acquire_remote_error_token(TranslatorState& state) {
-  return state.remote_error_limiter.try_consume_token(
-      state.clock.get_current_time(), TokenRate::from_tokens_per_second(kRemoteErrorsPerSecond));
+Endpoint get_remote_endpoint(const flow::Flow& flow) {
+  return {Ipv4Address(flow.remote_address), flow.remote_port};
 }
 
-void reject_vm_packet(TranslatorState& state, const Packet& packet, const ParsedPacket& parsed) {
+/// Returns a segment from the peer to the VM. `acknowledgment` is as the peer would send it.
+TcpPacketFields make_segment_for_vm(const flow::Flow& flow, std::uint32_t sequence,
+                                    std::uint32_t acknowledgment, std::uint8_t flags) {
+  return {get_remote_endpoint(flow),
+          {Ipv4Address(flow.private_address), flow.private_port},
+          sequence,
+          acknowledgment - (std::uint32_t{flow.sequence_shift} << 16),
+          flags};
+}
+
+/// An endpoint accepts only a reset at exactly its next expected sequence number (RFC 5961). With
+/// unacknowledged data that is either the end or its last acknowledgment, so both are sent.
+template <typename Sender>
+void send_resets(TcpPacketFields fields, std::uint32_t acknowledged_sequence, Sender send_packet) {
   ErrorBuffer buffer;
-  if (const auto reply = build_rejection(buffer, {packet.data, packet.length}, parsed);
-      !reply.empty()) {
-    state.sink.send_to_vm(state.vms[packet.vm_index].port_handle, reply);
+  send_packet(build_tcp_packet(buffer, fields));
+  if (acknowledged_sequence != fields.sequence) {
+    fields.sequence = acknowledged_sequence;
+    send_packet(build_tcp_packet(buffer, fields));
   }
 }
 
 }  // namespace
 
-void refuse_packet(TranslatorState& state, const Packet& packet, const ParsedPacket& parsed,
-                   RefusalReason reason) {
-  VmStatus& status = state.vm_statuses[packet.vm_index];
-  ++state.counters.refusals[reason];
-  ++status.refusals[reason];
-  status.last_refusal_reason = reason;
-  status.last_refused_destination = parsed.destination;
-  status.last_refusal_time = state.clock.get_current_time();
-  reject_vm_packet(state, packet, parsed);
-}
-
-void reset_unknown_connection(TranslatorState& state, const Packet& packet,
-                              const ParsedPacket& parsed) {
-  if (parsed.kind == PacketKind::Tcp && is_public_unicast(parsed.destination.address.get_value())) {
-    reject_vm_packet(state, packet, parsed);
-  }
-}
-
-void send_error_to_vm(TranslatorState& state, const Packet& packet, IcmpErrorFields fields) {
-  const Vm& vm = state.vms[packet.vm_index];
-  fields.source = vm.public_address == Ipv4Address() ? kDummyAddress : vm.public_address;
+void reject_vm_packet(TranslatorSink& sink, std::uint64_t port_handle,
+                      std::span<const std::uint8_t> packet, const ParsedPacket& parsed) {
   ErrorBuffer buffer;
-  state.sink.send_to_vm(vm.port_handle,
-                        build_icmp_error(buffer, fields, {packet.data, packet.length}));
+  if (const auto reply = build_rejection(buffer, packet, parsed); !reply.empty()) {
+    sink.send_to_vm(port_handle, reply);
+  }
 }
 
-void reject_remote_packet(TranslatorState& state, const Packet& packet,
-                          const ParsedPacket& parsed) {
-  if (!acquire_remote_error_token(state)) {
-    return;
-  }
+void send_error_to_vm(TranslatorSink& sink, std::uint64_t port_handle,
+                      std::span<const std::uint8_t> packet, const IcmpErrorFields& fields) {
   ErrorBuffer buffer;
-  if (const auto reply = build_rejection(buffer, {packet.data, packet.length}, parsed);
-      !reply.empty()) {
-    state.sink.send_to_border(packet.lease_id, reply);
+  sink.send_to_vm(port_handle, build_icmp_error(buffer, fields, packet));
+}
+
+void reject_remote_packet(TranslatorSink& sink, const Packet& packet, const ParsedPacket& parsed) {
+  ErrorBuffer buffer;
+  if (const auto reply = build_rejection(buffer, packet.get_bytes(), parsed); !reply.empty()) {
+    sink.send_to_border(packet.lease_id, reply);
   }
 }
 
-void send_error_to_remote(TranslatorState& state, const Packet& packet,
+void send_error_to_remote(TranslatorSink& sink, const Packet& packet,
                           const IcmpErrorFields& fields) {
-  if (acquire_remote_error_token(state)) {
-    ErrorBuffer buffer;
-    state.sink.send_to_border(packet.lease_id,
-                              build_icmp_error(buffer, fields, {packet.data, packet.length}));
-  }
+  ErrorBuffer buffer;
+  sink.send_to_border(packet.lease_id, build_icmp_error(buffer, fields, packet.get_bytes()));
+}
+
+void reset_vm_endpoint(TranslatorSink& sink, std::uint64_t port_handle, const flow::Flow& flow) {
+  send_resets(make_segment_for_vm(flow, flow.remote_end, flow.vm_end, kTcpRst | kTcpAck),
+              flow.vm_acknowledgment, [&](auto packet) { sink.send_to_vm(port_handle, packet); });
+}
+
+void reset_remote_endpoint(TranslatorSink& sink, const flow::Flow& flow) {
+  send_resets({{Ipv4Address(flow.public_address), flow.public_port},
+               get_remote_endpoint(flow),
+               flow.vm_end,
+               flow.remote_end,
+               kTcpRst | kTcpAck},
+              flow.remote_acknowledgment,
+              [&](auto packet) { sink.send_to_border(LeaseId(flow.lease_id), packet); });
+}
+
+void request_syn_retransmission(TranslatorSink& sink, std::uint64_t port_handle,
+                                const flow::Flow& flow) {
+  ErrorBuffer buffer;
+  sink.send_to_vm(port_handle,
+                  build_tcp_packet(buffer, make_segment_for_vm(
+                                               flow, 0, flow.remote_acknowledgment - 1, kTcpAck)));
 }
 
 }  // namespace blocknat::nat
