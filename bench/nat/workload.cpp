@@ -14,8 +14,8 @@ constexpr Ipv4Address kVmAddress{10, 0, 0, 5};
 constexpr Ipv4Address kFirstPublicAddress{198, 18, 0, 0};
 constexpr Ipv4Address kFirstServerAddress{198, 19, 0, 0};
 constexpr std::uint32_t kBlocksPerAddress = 1008;
-/// Grants happen between batches, so each pool keeps the ports for one more batch.
-constexpr std::uint32_t kSpareBlockCount = 3;
+/// A segment's window is this plus its index in the batch.
+constexpr std::uint16_t kWindow = 64000;
 constexpr std::size_t kSocketFlagCount = std::size_t{1} << 28;
 
 std::discrete_distribution<std::uint32_t> make_zipf_distribution(std::uint32_t count,
@@ -24,7 +24,7 @@ std::discrete_distribution<std::uint32_t> make_zipf_distribution(std::uint32_t c
 }
 
 std::span<std::uint8_t> build_segment(std::span<std::uint8_t> buffer, Connection& connection,
-                                      Segment segment) {
+                                      Segment segment, std::size_t index) {
   static constexpr std::array<std::uint8_t, 8> kSynOptions{2, 4, 0x05, 0xb4, 1, 3, 3, 7};
   static constexpr std::array<std::uint8_t, 1200> kPayload{};
   const Endpoint server{
@@ -36,10 +36,10 @@ std::span<std::uint8_t> build_segment(std::span<std::uint8_t> buffer, Connection
                          connection.server_sequence};
   if (!segment.is_outbound) {
     fields = {server, connection.public_endpoint, connection.server_sequence,
-              connection.client_sequence};
+              connection.client_sequence + connection.sequence_shift};
   }
   fields.flags = segment.flags;
-  fields.window = 64000;
+  fields.window = static_cast<std::uint16_t>(kWindow + index);
   fields.options = std::span(kSynOptions).first(segment.flags & kTcpSyn ? kSynOptions.size() : 0);
   fields.payload = std::span(kPayload).first(segment.payload_length);
   (segment.is_outbound ? connection.client_sequence : connection.server_sequence) +=
@@ -47,15 +47,20 @@ std::span<std::uint8_t> build_segment(std::span<std::uint8_t> buffer, Connection
   return build_tcp_packet(buffer, fields);
 }
 
-void check_translation(const Packet& packet, Connection& connection, Segment segment) {
+const TcpHeader& view_tcp_header(std::span<const std::uint8_t> packet) {
+  return view_header<TcpHeader>(packet.data() + sizeof(Ipv4Header));
+}
+
+void check_translation(std::span<const std::uint8_t> packet, Connection& connection,
+                       Segment segment) {
   ParsedPacket parsed;
-  BLOCKNAT_CHECK(packet.should_forward && has_valid_checksums({packet.data, packet.length}) &&
-                 parse_packet({packet.data, packet.length}, parsed) == ParseStatus::Ok);
+  BLOCKNAT_CHECK(has_valid_checksums(packet) && parse_packet(packet, parsed) == ParseStatus::Ok);
   if (segment.flags == kTcpSyn) {
     connection.public_endpoint = parsed.source;
+    connection.sequence_shift =
+        view_tcp_header(packet).sequence.get() + 1 - connection.client_sequence;
   }
   const Endpoint client{kVmAddress, connection.private_port};
-  BLOCKNAT_CHECK(packet.vm_index == connection.vm_index);
   BLOCKNAT_CHECK(segment.is_outbound ? parsed.source == connection.public_endpoint
                                      : parsed.destination == client);
 }
@@ -67,11 +72,10 @@ Workload::Workload(const WorkloadOptions& options)
       vm_distribution_(make_zipf_distribution(options.vms_per_host, 1.0)),
       destination_distribution_(make_zipf_distribution(options.destination_count, 1.1)),
       open_sockets_(kSocketFlagCount) {
-  set_table_shortage_handler([this] { needs_table_region_ = true; });
   TranslatorSink& sink = *this;
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
     Translator& translator = *translators_.emplace_back(
-        std::make_unique<Translator>(TranslatorOptions{.seed = random_()}, sink, current_time_));
+        std::make_unique<Translator>(TranslatorOptions{.seed = random_()}, stores_.emplace_back(), sink, current_time_));
     for (std::uint32_t vm = 0; vm < options.vms_per_host; ++vm) {
       const GatewayId gateway_id(1 + vm * options.gateways_per_host / options.vms_per_host);
       translator.set_gateway({.id = gateway_id}, current_time_);
@@ -79,12 +83,8 @@ Workload::Workload(const WorkloadOptions& options)
           translator.add_vm({VmId(vm + 1), gateway_id, kVmAddress}, current_time_).value() ==
           vm + 1);
     }
-    grant_blocks(translator);
   }
-}
-
-Workload::~Workload() {
-  set_table_shortage_handler({});
+  advance_time(1ms);
 }
 
 template <typename Function>
@@ -93,10 +93,6 @@ void Workload::time_call(Function function) {
   function();
   const Duration call_time = std::chrono::steady_clock::now() - start_time;
   translator_time_ += call_time;
-  // The daemon does this on another thread, so it is not timed.
-  if (std::exchange(needs_table_region_, false)) {
-    add_table_region(prepare_table_region());
-  }
   if (options_.records_call_times) {
     call_times_.push_back(call_time);
   }
@@ -131,7 +127,7 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
   std::array<Packet, kBatchSize> packets;
   for (std::size_t index = 0; index < connections.size(); ++index) {
     Connection& connection = connections[index];
-    const std::span<std::uint8_t> bytes = build_segment(buffers_[index], connection, segment);
+    const std::span<std::uint8_t> bytes = build_segment(buffers_[index], connection, segment, index);
     const Endpoint endpoint = connection.public_endpoint;
     const std::uint64_t address_index =
         endpoint.address.get_value() - kFirstPublicAddress.get_value();
@@ -150,10 +146,25 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
       translate_inbound(batch, current_time_);
     }
   });
+  batch_ = connections;
   for (std::size_t index = 0; index < connections.size(); ++index) {
-    check_translation(packets[index], connections[index], segment);
-    if (segment.flags == kTcpSyn && packets[index].translator->has_control_update()) {
-      grant_blocks(*packets[index].translator);
+    const Packet& packet = packets[index];
+    BLOCKNAT_CHECK((packet.should_forward || segment.flags == kTcpSyn) &&
+                   packet.vm_index == connections[index].vm_index);
+    if (packet.should_forward) {
+      check_translation(packet.get_bytes(), connections[index], segment);
+    } else {
+      ++waiting_count_;
+    }
+  }
+  // A batch takes some time, in which timers run and grants arrive.
+  while (segment.flags == kTcpSyn) {
+    const MonotonicTime start_time = std::exchange(current_time_, current_time_ + kSliceInterval);
+    for (std::size_t index = 0; index < connections.size(); ++index) {
+      run_timers(*packets[index].translator, start_time);
+    }
+    if (waiting_count_ == 0) {
+      break;
     }
   }
 }
@@ -197,30 +208,32 @@ void Workload::advance_time(Duration duration) {
   evict_caches();
   const MonotonicTime start_time = std::exchange(current_time_, current_time_ + duration);
   for (const auto& translator : translators_) {
-    while (translator->get_next_deadline() <= current_time_) {
-      time_call([&] {
-        translator->handle_timeout(std::max(start_time, translator->get_next_deadline()));
-      });
-      if (translator->has_control_update()) {
-        grant_blocks(*translator);
-      }
+    run_timers(*translator, start_time);
+  }
+}
+
+void Workload::run_timers(Translator& translator, MonotonicTime start_time) {
+  while (translator.get_next_deadline() <= current_time_) {
+    start_time = std::max(start_time, translator.get_next_deadline());
+    time_call([&] { translator.handle_timeout(start_time); });
+    if (translator.has_control_update()) {
+      grant_blocks(translator, start_time);
     }
   }
 }
 
-void Workload::grant_blocks(Translator& translator) {
+void Workload::grant_blocks(Translator& translator, MonotonicTime current_time) {
   time_call([&] {
     translator.take_released_leases();
-    for (const GatewayDemand& demand : translator.take_demands()) {
-      const bool is_satisfied = demand.leased_block_count >= demand.desired_block_count;
-      for (std::uint32_t count = demand.leased_block_count;
-           !is_satisfied && count < demand.desired_block_count + kSpareBlockCount; ++count) {
+    for (const VmDemand& demand : translator.take_demands()) {
+      for (std::uint32_t count = demand.leased_block_count; count < demand.desired_block_count;
+           ++count) {
         ++lease_count_;
         translator.add_lease(
             {LeaseId(lease_count_), demand.gateway_id,
              Ipv4Address(kFirstPublicAddress.get_value() + lease_count_ / kBlocksPerAddress),
-             static_cast<std::uint16_t>(1024 + lease_count_ % kBlocksPerAddress * 64)},
-            current_time_);
+             static_cast<std::uint16_t>(1024 + lease_count_ % kBlocksPerAddress * 64), 64, {demand.vm_id}},
+            current_time);
       }
     }
   });
@@ -254,8 +267,10 @@ void Workload::send_to_vm(std::uint64_t /*port_handle*/, std::span<const std::ui
   BLOCKNAT_CHECK(false, "a connection was refused or reset");
 }
 
-void Workload::send_to_border(LeaseId /*lease_id*/, std::span<const std::uint8_t> /*packet*/) {
-  BLOCKNAT_CHECK(false, "a connection waited for a grant or was reset");
+void Workload::send_to_border(LeaseId /*lease_id*/, std::span<const std::uint8_t> packet) {
+  const TcpHeader& tcp = view_tcp_header(packet);
+  BLOCKNAT_CHECK(tcp.flags == kTcpSyn && waiting_count_-- != 0, "a connection was reset");
+  check_translation(packet, batch_[tcp.window.get() - kWindow], {true, kTcpSyn});
 }
 
 }  // namespace blocknat::nat

@@ -2,11 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <random>
 #include <span>
 #include <vector>
 
+#include "agent/nat/heap_table_store.h"
 #include "agent/nat/translator.h"
 #include "base/random.h"
 
@@ -30,6 +32,8 @@ struct Connection {
   Endpoint public_endpoint;
   std::uint32_t client_sequence = 0;
   std::uint32_t server_sequence = 0;
+  /// What the translator adds to `client_sequence`.
+  std::uint32_t sequence_shift = 0;
 };
 
 struct Segment {
@@ -43,7 +47,6 @@ struct Segment {
 class Workload : private TranslatorSink {
  public:
   explicit Workload(const WorkloadOptions& options);
-  ~Workload() override;
 
   std::vector<Connection> draw_connections(std::size_t count);
   /// Sends `segment` on each connection, in batches.
@@ -77,7 +80,8 @@ class Workload : private TranslatorSink {
   template <typename Function>
   void time_call(Function function);
   void evict_caches();
-  void grant_blocks(Translator& translator);
+  void run_timers(Translator& translator, MonotonicTime start_time);
+  void grant_blocks(Translator& translator, MonotonicTime current_time);
   void send_batch(std::span<Connection> connections, Segment segment);
   std::vector<bool>::reference get_socket_flag(const Connection& connection);
 
@@ -88,7 +92,10 @@ class Workload : private TranslatorSink {
   MonotonicTime current_time_{1s};
   Duration translator_time_{};
   std::vector<Duration> call_times_;
-  bool needs_table_region_ = false;
+  /// The batch in progress, and how many of its SYNs wait in a translator.
+  std::span<Connection> batch_;
+  std::size_t waiting_count_ = 0;
+  std::deque<HeapTableStore> stores_;
   std::vector<std::unique_ptr<Translator>> translators_;
   std::uint64_t lease_count_ = 0;
   /// A bit per hash of an open socket, so that no socket is drawn twice.

@@ -190,7 +190,6 @@ void FaultInjector::restart_border_during_fence() {
 }
 
 void FaultInjector::crash(Node& node, Duration duration, DiskState disk_state) {
-  world_.workload.exempt_host(node, world_.scheduler.get_time());
   record_silence(node, duration);
   node.kill(world_.random.draw_bool(0.5));
   schedule(duration, [this, &node, disk_state] {

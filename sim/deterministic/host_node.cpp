@@ -49,35 +49,54 @@ void HostNode::receive_vm_packet(const std::string& interface, std::span<std::ui
 
 void HostNode::upgrade_agent() {
   get_world().trace("{} hands over to a new process", get_name());
-  const proto::HandoverState state = core_->export_state(get_time());
   close_session();
-  create_core({});
-  if (const Status status = core_->import_state(state, get_time()); !status) {
-    get_world().report_violation("failed_handover: {}: {}", get_name(), status.error().message);
-  }
+  create_core();
 }
 
 void HostNode::start_process(DiskState disk_state) {
   disk_.replace(disk_state);
   mark_disk_current();
-  create_core(disk_.current);
+  if (disk_state != DiskState::Own) {
+    checkpoint_.Clear();
+  }
+  create_core();
 }
 
 void HostNode::end_process(bool is_power_loss) {
-  if (!is_power_loss) {
+  if (is_power_loss) {
+    checkpoint_.Clear();
+  } else {
     close_session();
   }
   session_id_ = 0;
   core_.reset();
 }
 
-void HostNode::create_core(std::vector<std::uint64_t> dead_process_nonces) {
+void HostNode::create_core() {
+  World& world = get_world();
+  core_.reset();
   interfaces_.clear();
-  const agent::HostOptions options{.name = get_name(),
-                                   .seed = get_world().random(),
-                                   .dead_process_nonces = std::move(dead_process_nonces)};
+  const proto::HandoverHost checkpoint = checkpoint_;
+  const bool is_resuming = has_boot_memory();
+  if (!is_resuming) {
+    table_store_ = {};
+    world.workload.exempt_host(*this, world.scheduler.get_time());
+  }
+  // Small tables make most bursts resize them.
+  const agent::HostOptions options{
+      .name = get_name(),
+      .seed = world.random(),
+      .dead_process_nonces = is_resuming ? std::vector<std::uint64_t>() : disk_.current,
+      .translator = {.min_bucket_count = 2},
+      .table_store = &table_store_};
   core_.emplace(std::vector{options}, static_cast<AgentEnvironment&>(*this), *this, nullptr,
                 get_time());
+  if (is_resuming) {
+    world.count_event("agents that resumed their flows");
+    if (const Status status = core_->resume_host(0, checkpoint, get_time()); !status) {
+      world.report_violation("failed_restart: {}: {}", get_name(), status.error().message);
+    }
+  }
   post(1ms, [this] { open_session(); });
 }
 

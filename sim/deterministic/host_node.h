@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/agent_core.h"
+#include "agent/nat/heap_table_store.h"
 #include "sim/deterministic/node.h"
 
 namespace blocknat::deterministic {
@@ -20,19 +21,24 @@ class HostNode final : public Node, agent::AgentEnvironment {
   void receive_datagram(const Datagram& datagram) override;
   /// Ignores a packet on an interface that the agent has not attached.
   void receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet);
-  /// Replaces the core by a live handover.
+  /// Replaces the core without a pause, as a reload does.
   void upgrade_agent();
   void back_up_disk() override { disk_.backup = disk_.current; }
 
  private:
   void start_process(DiskState disk_state) override;
   void end_process(bool is_power_loss) override;
+  bool has_boot_memory() const override { return checkpoint_.incarnation() != 0; }
   void handle_timeout() override { core_->handle_timeout(get_time()); }
   MonotonicTime get_next_deadline() const override { return core_->get_next_deadline(); }
 
   void send_report(agent::HostIndex host_index, const proto::AgentReport& report) override;
   void switch_controller(agent::HostIndex host_index, std::string_view reason) override;
   void record_process_nonce(agent::HostIndex host_index, std::uint64_t nonce) override;
+  void save_checkpoint(agent::HostIndex /*host_index*/,
+                       const proto::HandoverHost& checkpoint) override {
+    checkpoint_ = checkpoint;
+  }
   std::size_t discard_queued_packets() override;
   void attach_device(const proto::Vm& vm) override {
     interfaces_[VmId(vm.attachment_id())] = vm.interface();
@@ -41,13 +47,16 @@ class HostNode final : public Node, agent::AgentEnvironment {
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override;
   void log_event(std::string_view message) override;
 
-  void create_core(std::vector<std::uint64_t> dead_process_nonces);
+  void create_core();
   void record_stream_arrivals(const Datagram& datagram);
   void open_session();
   void close_session();
 
   /// The nonces of this machine's earlier processes.
   Disk<std::vector<std::uint64_t>> disk_;
+  /// These two outlive a process, but not a boot.
+  nat::HeapTableStore table_store_;
+  proto::HandoverHost checkpoint_;
   std::optional<agent::AgentCore> core_;
   std::map<VmId, std::string> interfaces_;
   std::size_t controller_index_ = 0;

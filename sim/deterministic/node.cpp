@@ -19,7 +19,9 @@ void Node::start(DiskState disk_state) {
                kDiskNames.at(static_cast<std::size_t>(disk_state)));
   state_ = State::Running;
   ++boot_count_;
-  clock_offset_ = world_.random.draw_duration(1min, 1000h);
+  if (disk_state != DiskState::Own || !has_boot_memory()) {
+    clock_offset_ = world_.random.draw_duration(1min, 1000h);
+  }
   armed_deadline_ = kNoDeadline;
   if (disk_state != DiskState::Own) {
     disk_state_ = disk_state;

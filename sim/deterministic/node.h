@@ -59,6 +59,8 @@ class Node : public DatagramSink {
  protected:
   virtual void start_process(DiskState /*disk_state*/) {}
   virtual void end_process(bool /*is_power_loss*/) {}
+  /// Returns true if the next process finds the memory and the clock of this boot.
+  virtual bool has_boot_memory() const { return false; }
   virtual void handle_resume(Duration /*pause_duration*/) {}
   virtual void handle_timeout() {}
   virtual MonotonicTime get_next_deadline() const { return kNoDeadline; }

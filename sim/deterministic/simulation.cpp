@@ -202,7 +202,6 @@ void require_recovery(World& world) {
 void run_old_disk_phase(World& world) {
   std::ranges::for_each(world.nodes, &Node::back_up_disk);
   HostNode& host = world.draw_element(world.hosts);
-  world.workload.exempt_host(host, world.scheduler.get_time());
   host.kill(true);
   host.start(DiskState::Empty);
   world.workload.offer_traffic(world.scheduler.get_time() + 2 * kOldDiskPhaseDuration);

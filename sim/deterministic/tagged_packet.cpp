@@ -10,8 +10,9 @@ namespace blocknat::deterministic {
 constexpr std::size_t kTagSize = 8;
 
 Bytes encode_packet(const TaggedPacket& packet) {
-  std::array<std::uint8_t, 4 + kTagSize> timestamp_option{1, 1, 8, 10};
-  const auto tag = std::span(timestamp_option).last(kTagSize);
+  // An experimental option (RFC 4727), which a NAT leaves alone.
+  std::array<std::uint8_t, 4 + kTagSize> tag_option{1, 1, 253, 10};
+  const auto tag = std::span(tag_option).last(kTagSize);
   boost::endian::store_big_u32(tag.data(), packet.flow_id);
   boost::endian::store_big_u32(tag.data() + 4, packet.send_time_ms);
   std::array<std::uint8_t, 64> buffer{};
@@ -19,7 +20,7 @@ Bytes encode_packet(const TaggedPacket& packet) {
   if (packet.protocol == IpProtocol::Tcp) {
     bytes = build_tcp_packet(
         buffer, {packet.source, packet.destination, packet.sequence, packet.acknowledgment,
-                 packet.tcp_flags, 65535, timestamp_option});
+                 packet.tcp_flags, 65535, tag_option});
   } else if (packet.protocol == IpProtocol::Udp) {
     bytes = build_udp_packet(buffer, packet.source, packet.destination, tag);
   } else {
@@ -47,10 +48,10 @@ std::optional<TaggedPacket> decode_packet(std::span<const std::uint8_t> bytes) {
   TaggedPacket packet{parsed.protocol, parsed.source, parsed.destination};
   if (parsed.kind == PacketKind::Tcp) {
     const auto& tcp = view_header<TcpHeader>(bytes.data() + parsed.ip_header_length);
+    packet.tcp_flags = tcp.flags;
     if (tcp.get_header_length() == sizeof(TcpHeader)) {
       return packet;
     }
-    packet.tcp_flags = tcp.flags;
     packet.sequence = tcp.sequence.get();
     packet.acknowledgment = tcp.acknowledgment.get();
   }

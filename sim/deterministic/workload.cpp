@@ -65,9 +65,15 @@ void Workload::receive_packet(const std::string& interface, std::span<const std:
       packet->destination.address != kPrivateAddress) {
     world_.report_violation("unsolicited_delivered: {} received a packet for no socket", interface);
   } else if (packet->flow_id == 0) {
-    handle_rejection(*flows[flow_index]);
+    // A bare acknowledgment only asks for the SYN again.
+    if (packet->tcp_flags != kTcpAck) {
+      handle_rejection(*flows[flow_index]);
+    }
   } else if (packet->flow_id == flows[flow_index]->id) {
     handle_reply(*flows[flow_index], packet->tcp_flags);
+  } else if (const Flow& earlier = flows_.at(packet->flow_id - 1);
+             earlier.interface == interface && !is_protected(earlier)) {
+    world_.count_event("late replies on a tuple that their own VM has reused");
   } else {
     world_.report_violation("misdelivered: {} received the reply to flow {} of {}", interface,
                             packet->flow_id, get_interface(packet->flow_id));

@@ -18,7 +18,7 @@ JOB_COUNT = min(8, os.cpu_count())
 MUTATIONS = {
     "lease_check": ("fenced_packet", [
         ("src/border/forwarding/forwarder.cpp", r"route != BlockRoute\{frame.*?\}", "false"),
-        ("src/agent/nat/inbound.cpp", r"flow\.lease_id != packet\.lease_id", "false")]),
+        ("src/agent/host_agent.cpp", r"leases_\.withdraw_lease\(fenced\.lease_id, current_time\);", "")]),
     "second_round": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r"(\[name, boot_id\] : rounds_->boot_ids\) \{)", r"\1 break;")]),
     "reuse_delay": ("misdelivered|early_reuse", [
@@ -26,7 +26,13 @@ MUTATIONS = {
     "quarantine": ("early_grant", [
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
-        ("src/agent/nat/translator_leases.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
+        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
+    "idle_block": ("misdelivered|early_reuse|early_grant", [
+        ("src/agent/nat/sweep.cpp", r" && range\.record_count == 0", "")]),
+    "released_lease": ("double_issued|early_reuse|misdelivered", [
+        ("src/agent/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")]),
+    "flow_recovery": ("broken_flow", [
+        ("src/agent/nat/translator.cpp", r" && !vm->has_guest\(\)\) \{", ") {")]),
     "head_compare": ("lost_commit|history_loss_alert|double_issued", [
         ("sim/deterministic/raft_group.cpp", r"request->expected_head != log_\.get_head\(\)",
          "request->expected_head.sequence > log_.entries.size()")]),
@@ -59,7 +65,8 @@ def test_every_seed_keeps_the_invariants_and_recovers():
     result = run_seeds(PROGRAM, "--count", SEED_COUNT, "--jobs", JOB_COUNT)
 
     assert result.returncode == 0, result.stdout + result.stderr
-    for event in ["blocks granted to another host", "established connections", "fence commands", "fenced leases",
+    for event in ["agents that resumed their flows", "blocks granted to another host",
+                  "established connections", "fence commands", "fenced leases",
                   "refused connections", "tuples reused by another VM"]:
         assert f"{event}: " in result.stdout
 

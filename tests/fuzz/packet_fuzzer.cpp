@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "agent/nat/heap_table_store.h"
 #include "agent/nat/translator.h"
 #include "tests/packet/test_packets.h"
 
@@ -36,15 +37,13 @@ class Harness : private TranslatorSink {
         &Harness::send_packet,    &Harness::send_packet,  &Harness::send_packet,
         &Harness::open_flows,     &Harness::advance_time, &Harness::configure_gateway,
         &Harness::add_vm,         &Harness::remove_vm,    &Harness::add_lease,
-        &Harness::withdraw_lease, &Harness::hand_over};
+        &Harness::withdraw_lease, &Harness::restart_translator};
     while (input_.remaining_bytes() > 0) {
       std::invoke(input_.PickValueInArray(kSteps), this);
     }
     translator_->remove_gateway(kGatewayId, current_time_);
-    // Expiry runs in slices, and the evaluation after the last one releases the blocks.
-    for (MonotonicTime time = current_time_ + 1h - 2s; time <= current_time_ + 1h;
-         time = translator_->get_next_deadline()) {
-      translator_->handle_timeout(time);
+    for (int round = 0; round < 3; ++round) {
+      translator_->handle_timeout(current_time_ += 1h);
     }
     BLOCKNAT_CHECK(translator_->get_counters().held_tuple_count == 0 &&
                    translator_->list_leases().empty());
@@ -158,7 +157,7 @@ class Harness : private TranslatorSink {
         {.id = kGatewayId, .block_size = kBlockSize, .min_ports_per_vm = draw_up_to(kBlockSize)},
         current_time_);
     translator_->set_pool_status(
-        kGatewayId,
+        VmId(1 + draw_up_to(2)),
         {kBlockCount + 1U - draw_up_to(kBlockCount), input_.ConsumeBool(), input_.ConsumeBool()},
         current_time_);
   }
@@ -172,27 +171,40 @@ class Harness : private TranslatorSink {
   void add_lease() {
     const std::uint16_t index = draw_up_to(kBlockCount - 1);
     translator_->add_lease(
-        {LeaseId(1 + index), kGatewayId, kPublicAddress,
-         static_cast<std::uint16_t>(kFirstPort + index * kBlockSize), input_.ConsumeBool()},
+        {.id = LeaseId(1 + index),
+         .gateway_id = kGatewayId,
+         .address = kPublicAddress,
+         .first_port = static_cast<std::uint16_t>(kFirstPort + index * kBlockSize),
+         .port_count = kBlockSize,
+         .vm_ids = {VmId(1 + draw_up_to(2)), VmId(draw_up_to(3))},
+         .state = static_cast<LeaseState>(draw_up_to(2)),
+         .needs_probation = input_.ConsumeBool()},
         current_time_);
+    translator_->handle_timeout(current_time_);
   }
   void withdraw_lease() {
     translator_->withdraw_lease(LeaseId(1 + draw_up_to(kBlockCount - 1)), current_time_);
   }
 
-  void hand_over() {
-    const std::string snapshot = translator_->export_state(current_time_);
+  void restart_translator() {
+    const std::vector<LeaseConfig> leases = translator_->list_leases();
     translator_ = make_translator();
-    BLOCKNAT_CHECK(translator_->import_state(snapshot, current_time_));
+    configure_gateway();
+    add_vm();
+    for (const LeaseConfig& lease : leases) {
+      translator_->add_lease(lease, current_time_);
+    }
+    translator_->finish_recovery(current_time_);
   }
 
   std::unique_ptr<Translator> make_translator() {
     TranslatorSink& sink = *this;
-    return std::make_unique<Translator>(TranslatorOptions{}, sink, current_time_);
+    return std::make_unique<Translator>(TranslatorOptions{.min_bucket_count = 1}, store_, sink, current_time_);
   }
 
   FuzzedDataProvider input_;
   MonotonicTime current_time_{1s};
+  HeapTableStore store_;
   std::unique_ptr<Translator> translator_ = make_translator();
   Bytes last_outbound_packet_ = make_udp_packet({kPublicAddress, kFirstPort}, kServer);
   std::uint16_t last_port_ = 0;
