@@ -117,6 +117,7 @@ class Vm final : public flow::FlowListener {
   void queue_packet(const Packet& packet, const ParsedPacket& parsed, bool needs_space);
   /// Refuses the waiting packets that have no prospect. With `should_retry`, it tries each first.
   void process_pending_packets(bool should_retry);
+  bool has_flow(const ParsedPacket& parsed) const;
   std::optional<RefusalReason> find_obstacle(const PendingPacket& pending) const;
 
   void finish_inbound(Packet& packet);

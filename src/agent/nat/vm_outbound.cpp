@@ -251,7 +251,8 @@ void Vm::queue_packet(const Packet& packet, const ParsedPacket& parsed, bool nee
 void Vm::process_pending_packets(bool should_retry) {
   pending_packets_.remove_if([&](PendingPacket& pending) {
     Outcome outcome = pending.needs_space ? Outcome::NeedsSpace : Outcome::NeedsPort;
-    if (should_retry) {
+    // A later packet of the socket may have opened the flow, which a refusal would end.
+    if (should_retry || (find_obstacle(pending) && has_flow(pending.parsed))) {
       Packet packet = make_packet(pending.bytes);
       outcome = process_outbound(packet, pending.parsed, false);
       if (packet.should_forward) {
@@ -271,6 +272,12 @@ void Vm::process_pending_packets(bool should_retry) {
     pending_cost_ -= cost;
     return true;
   });
+}
+
+bool Vm::has_flow(const ParsedPacket& parsed) const {
+  flow::Context context = tables_.make_context();
+  context.key = make_key(kOutbound, parsed);
+  return flow::find_flow<kOutbound>(context, get_state());
 }
 
 std::optional<RefusalReason> Vm::find_obstacle(const PendingPacket& pending) const {

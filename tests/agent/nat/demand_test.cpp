@@ -63,6 +63,22 @@ TEST_F(DemandTest, RefusesAPendingPacketAfterTheTimeout) {
   EXPECT_EQ(get_counters().refusals[RefusalReason::GrantTimeout], 1U);
 }
 
+TEST_F(DemandTest, WaitingSynIsNotRefusedAfterItsRetransmissionHasOpenedTheFlow) {
+  grant_blocks(1);
+  Connection connection;
+  for (std::uint16_t port = 1; port <= 64; ++port) {
+    connection = open_connection({vm, {kVmAddress, port}});
+  }
+  Connection waiting{vm};
+  ASSERT_FALSE(send_from_client(waiting, kTcpSyn));
+  close_connection(connection);
+  open_connection({vm});
+
+  deny_grants();
+
+  EXPECT_TRUE(sink.deliveries.empty());
+}
+
 TEST_F(DemandTest, RefusesAtOnceWhenNoGrantCanArrive) {
   EXPECT_FALSE(send_datagram(vm, 1));
   translator->set_control_plane_reachable(false, current_time);
