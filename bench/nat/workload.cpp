@@ -74,8 +74,8 @@ Workload::Workload(const WorkloadOptions& options)
       open_sockets_(kSocketFlagCount) {
   TranslatorSink& sink = *this;
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
-    Translator& translator = *translators_.emplace_back(
-        std::make_unique<Translator>(TranslatorOptions{.seed = random_()}, stores_.emplace_back(), sink, current_time_));
+    Translator& translator = *translators_.emplace_back(std::make_unique<Translator>(
+        TranslatorOptions{.seed = random_()}, stores_.emplace_back(), sink, current_time_));
     for (std::uint32_t vm = 0; vm < options.vms_per_host; ++vm) {
       const GatewayId gateway_id(1 + vm * options.gateways_per_host / options.vms_per_host);
       translator.set_gateway({.id = gateway_id}, current_time_);
@@ -127,7 +127,8 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
   std::array<Packet, kBatchSize> packets;
   for (std::size_t index = 0; index < connections.size(); ++index) {
     Connection& connection = connections[index];
-    const std::span<std::uint8_t> bytes = build_segment(buffers_[index], connection, segment, index);
+    const std::span<std::uint8_t> bytes =
+        build_segment(buffers_[index], connection, segment, index);
     const Endpoint endpoint = connection.public_endpoint;
     const std::uint64_t address_index =
         endpoint.address.get_value() - kFirstPublicAddress.get_value();
@@ -230,9 +231,12 @@ void Workload::grant_blocks(Translator& translator, MonotonicTime current_time) 
            ++count) {
         ++lease_count_;
         translator.add_lease(
-            {LeaseId(lease_count_), demand.gateway_id,
+            {LeaseId(lease_count_),
+             demand.gateway_id,
              Ipv4Address(kFirstPublicAddress.get_value() + lease_count_ / kBlocksPerAddress),
-             static_cast<std::uint16_t>(1024 + lease_count_ % kBlocksPerAddress * 64), 64, {demand.vm_id}},
+             static_cast<std::uint16_t>(1024 + lease_count_ % kBlocksPerAddress * 64),
+             64,
+             {demand.vm_id}},
             current_time);
       }
     }

@@ -18,9 +18,8 @@ Bytes encode_packet(const TaggedPacket& packet) {
   std::array<std::uint8_t, 64> buffer{};
   std::span<std::uint8_t> bytes;
   if (packet.protocol == IpProtocol::Tcp) {
-    bytes = build_tcp_packet(
-        buffer, {packet.source, packet.destination, packet.sequence, packet.acknowledgment,
-                 packet.tcp_flags, 65535, tag_option});
+    bytes = build_tcp_packet(buffer, {packet.source, packet.destination, packet.sequence,
+                                      packet.acknowledgment, packet.tcp_flags, 65535, tag_option});
   } else if (packet.protocol == IpProtocol::Udp) {
     bytes = build_udp_packet(buffer, packet.source, packet.destination, tag);
   } else {

@@ -34,9 +34,9 @@ class Harness : private TranslatorSink {
   void run_steps() {
     using Step = void (Harness::*)();
     constexpr Step kSteps[] = {
-        &Harness::send_packet,    &Harness::send_packet,  &Harness::send_packet,
-        &Harness::open_flows,     &Harness::advance_time, &Harness::configure_gateway,
-        &Harness::add_vm,         &Harness::remove_vm,    &Harness::add_lease,
+        &Harness::send_packet,    &Harness::send_packet,       &Harness::send_packet,
+        &Harness::open_flows,     &Harness::advance_time,      &Harness::configure_gateway,
+        &Harness::add_vm,         &Harness::remove_vm,         &Harness::add_lease,
         &Harness::withdraw_lease, &Harness::restart_translator};
     while (input_.remaining_bytes() > 0) {
       std::invoke(input_.PickValueInArray(kSteps), this);
@@ -199,7 +199,8 @@ class Harness : private TranslatorSink {
 
   std::unique_ptr<Translator> make_translator() {
     TranslatorSink& sink = *this;
-    return std::make_unique<Translator>(TranslatorOptions{.min_bucket_count = 1}, store_, sink, current_time_);
+    return std::make_unique<Translator>(TranslatorOptions{.min_bucket_count = 1}, store_, sink,
+                                        current_time_);
   }
 
   FuzzedDataProvider input_;

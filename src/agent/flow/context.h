@@ -63,6 +63,8 @@ struct Context {
   RefusalReason refusal_reason;
 
   // Internal.
+  /// `flow` is the connection that the same socket had until a reset.
+  bool has_reset_predecessor;
   Slot slot;
   TableSet tables;
 

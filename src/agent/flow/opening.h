@@ -47,6 +47,9 @@ constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_
   return age_ms > kTimeWaitMs ? kUnused : (age_ms > 0 ? age_ms : 0) + 1;
 }
 
+/// Stands for the position of a tuple whose record keeps its range from being released.
+inline constexpr uint32_t kUnknownPosition = UINT32_MAX;
+
 inline uint32_t get_port_count(const VmState& vm, IpProtocol protocol) {
   return load_shared(protocol == IpProtocol::Tcp ? vm.tcp_port_count : vm.datagram_port_count);
 }
@@ -164,7 +167,7 @@ BLOCKNAT_FLOW_STEP int reuse_record(Context* context, uint32_t position) {
     return static_cast<int>(OpenResult::NeedsPort);
   }
   record_transition(*context, *vm, old_state, FlowEvent::Closed);
-  const bool is_valid = is_claim_valid(*context, *vm, position);
+  const bool is_valid = position == kUnknownPosition || is_claim_valid(*context, *vm, position);
   if (is_valid && start_flow(context, is_recent) != 0) {
     return static_cast<int>(OpenResult::Opened);
   }
@@ -306,6 +309,11 @@ inline OpenResult finish_port_search(Context& context, PortSearch& search) {
 inline OpenResult open_flow(Context& context, const VmState& vm) {
   if (admit_flow(&context) == 0) {
     return OpenResult::Refused;
+  }
+  // The peer may have missed the reset. On the same tuple, the SYN clears its connection.
+  if (context.has_reset_predecessor &&
+      static_cast<OpenResult>(reuse_record(&context, kUnknownPosition)) == OpenResult::Opened) {
+    return OpenResult::Opened;
   }
   PortSearch search = start_port_search(context, vm);
   if (search.port_count == 0) {

@@ -77,13 +77,22 @@ constexpr bool is_initial_syn(uint8_t flags) {
 }
 
 constexpr uint16_t compute_syn_digest(uint32_t sequence) {
-  return static_cast<uint16_t>(sequence * 0x9e3779b1U >> 16);
+  return static_cast<uint16_t>(sequence >> 10);
+}
+
+/// Returns true if `segment` may acknowledge the SYN with `digest`, and up to 2 KiB of its data.
+constexpr bool matches_syn_digest(const TcpSegment& segment, uint16_t digest) {
+  return static_cast<uint16_t>(compute_syn_digest(segment.acknowledgment - 1) - digest) <= 2;
 }
 
 /// The window of a SYN is not scaled; this returns the scaled value that covers it.
 constexpr uint16_t scale_down_window(uint32_t window, uint8_t window_scale) {
   const uint32_t scaled_window = (window + (1U << window_scale) - 1) >> window_scale;
   return static_cast<uint16_t>(scaled_window < UINT16_MAX ? scaled_window : UINT16_MAX);
+}
+
+constexpr bool was_reset(uint8_t flags) {
+  return (flags & (kVmSentReset | kRemoteSentReset)) != 0;
 }
 
 constexpr uint8_t get_reset_flag(Direction direction) {
@@ -146,6 +155,7 @@ constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSeg
     constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
     const bool is_late_duplicate = is_repeated && has_heard_peer(connection) &&
                                    connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
+    connection.flags |= kHasNewSyn;
     return is_late_duplicate ? TcpVerdict::Forward : TcpVerdict::NewConnection;
   }
   if (connection.state == FlowState::Opening &&
@@ -235,8 +245,9 @@ template <Direction PacketDirection>
     return handle_repeated_syn(connection, segment);
   }
   const bool answers_new_syn =
-      !kIsOutbound && (connection.flags & kHasNewSyn) && (segment.flags & (kTcpSyn | kTcpRst)) &&
-      compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest;
+      !kIsOutbound && (connection.flags & kHasNewSyn) && (segment.flags & kTcpAck) &&
+      (segment.flags & (connection.state == FlowState::Closed ? kTcpSyn : kTcpSyn | kTcpRst)) &&
+      matches_syn_digest(segment, connection.syn_digest);
   if (answers_new_syn) {
     // The peer has forgotten the connection too.
     connection.vm.end = connection.remote.acknowledgment = segment.acknowledgment;
@@ -293,7 +304,7 @@ constexpr bool passes_out_of_window(const TcpConnection& connection, Direction d
          ((segment.flags & (kTcpSyn | kTcpAck | kTcpRst)) == (kTcpSyn | kTcpAck) &&
           segment.end == segment.sequence + 1 &&
           (connection.vm.end - segment.acknowledgment < kMinTcpHistory ||
-           compute_syn_digest(segment.acknowledgment - 1) == connection.syn_digest));
+           matches_syn_digest(segment, connection.syn_digest)));
 }
 
 }  // namespace blocknat::flow

@@ -202,6 +202,7 @@ Verdict update_flow(Context& context) {
   if (!commit_control(context, *record, control)) {
     return Verdict::Contended;
   }
+  context.has_reset_predecessor = verdict == Verdict::NoFlow && was_reset(control.flags);
   if (control.state != old_state) {
     const bool is_reset = verdict == Verdict::NoFlow || (context.segment.flags & kTcpRst) != 0;
     record_transition(context, *vm, old_state, is_reset ? FlowEvent::Reset : FlowEvent::Closed);
@@ -224,6 +225,7 @@ BLOCKNAT_FLOW_STEP int update_inbound_flow(Context* context) {
 template <Direction PacketDirection>
 Verdict track_packet(Context& context, const VmState& vm) {
   constexpr uint32_t kMaxAttempts = 8;
+  context.has_reset_predecessor = false;
 #pragma nounroll
   for (uint32_t attempt = 0; attempt < kMaxAttempts; ++attempt) {
     if (find_flow<PacketDirection>(context, vm)) {

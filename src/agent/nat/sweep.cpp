@@ -121,6 +121,10 @@ std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Con
   if (range == nullptr || range->lease->config.state == LeaseState::Withdrawn) {
     return FlowEvent::LeaseLost;
   }
+  // Its socket would otherwise keep reconnecting on a range that should drain.
+  if (control.state == FlowState::Closed && flow::was_reset(control.flags) && !range->is_open) {
+    return FlowEvent::Reset;
+  }
   if (flow::is_open(control.state) &&
       control.get_age_ms(start_ms_) >
           state.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
@@ -176,8 +180,7 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   }
   // Without the record, the next SYN on the tuple would not be shifted past the peer's TIME_WAIT.
   const bool is_in_time_wait =
-      (control.flags & (flow::kHasActiveClosePeer | flow::kVmSentReset | flow::kRemoteSentReset)) ==
-      flow::kHasActiveClosePeer;
+      (control.flags & flow::kHasActiveClosePeer) != 0 && !flow::was_reset(control.flags);
   const bool may_wait = range->is_open || (range->lease->is_active() && !settings.is_prompt) ||
                         age_ms <= hold_ms + hold_ms / 12;
   const bool is_retained = is_in_time_wait && may_wait && age_ms <= flow::kTimeWaitMs &&

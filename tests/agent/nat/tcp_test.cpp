@@ -223,6 +223,13 @@ TEST_F(TcpTest, FastOpenSurvivesALostSynAck) {
   EXPECT_TRUE(sink.border_packets.empty());
 }
 
+TEST_F(TcpTest, SocketKeepsItsTupleAfterAReset) {
+  Connection earlier = open_connection({vm});
+  ASSERT_TRUE(send_from_client(earlier, kTcpRst));
+  const Connection later = open_connection({.vm_index = vm, .client_sequence = 0x12345678});
+  EXPECT_EQ(later.public_endpoint, earlier.public_endpoint);
+}
+
 TEST_F(TcpTest, LateSynOfAnEarlierConnectionEndsNothing) {
   Connection connection = open_connection({vm});
   Connection earlier{.vm_index = vm, .client_sequence = 0x12345678};
