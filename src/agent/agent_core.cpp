@@ -166,7 +166,7 @@ void AgentCore::finish_event(MonotonicTime current_time) {
   for (const HostIndex host_index : hosts_with_traffic_) {
     host_slots_[host_index].has_traffic = false;
     HostAgent& host = *hosts_[host_index];
-    if (host.get_translator().has_control_update()) [[unlikely]] {
+    if (host.get_translator().get_next_deadline() <= current_time) [[unlikely]] {
       run_host(host_index, current_time);
     } else {
       schedule_host(host_index, host.get_translator().get_next_deadline());

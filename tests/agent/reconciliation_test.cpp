@@ -110,6 +110,8 @@ TEST_F(ReconciliationTest, ReplacementVmGetsNoReplyOfItsPredecessor) {
   const auto old_request = send_request(4000);
   const VmId new_vm_id(12);
   committed.mutable_config()->mutable_vms(0)->set_attachment_id(new_vm_id.get_value());
+  add_lease(2);
+  committed.mutable_leases(1)->set_vm_ids(0, new_vm_id.get_value());
   commit();
 
   const auto new_request = send_request(4000, new_vm_id);

@@ -10,9 +10,7 @@ void OutageClock::advance_to(MonotonicTime current_time) {
     return;
   }
   const Duration step = current_time - std::exchange(current_time_, current_time);
-  const Duration stalled = std::min(step, stall_);
-  stall_ -= stalled;
-  const Duration outage = are_borders_reachable_ ? stalled : step;
+  const Duration outage = are_borders_reachable_ ? 0s : step;
   host_.totals.outage += outage;
   for (auto& [address, account] : addresses_) {
     if (!account.is_reachable) {
@@ -34,7 +32,7 @@ void OutageClock::set_address_reachable(Ipv4Address address, bool is_reachable) 
 }
 
 void OutageClock::record_stall(Duration duration) {
-  stall_ += duration;
+  host_.totals.outage += are_borders_reachable_ ? duration : 0s;
 }
 
 void OutageClock::record_loss(Duration duration, std::optional<Ipv4Address> address) {

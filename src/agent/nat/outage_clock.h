@@ -52,8 +52,6 @@ class OutageClock {
 
   MonotonicTime current_time_;
   bool are_borders_reachable_ = true;
-  /// The part of a stall that advance_to has yet to pass.
-  Duration stall_{};
   Account host_;
   std::map<Ipv4Address, Account> addresses_;
 };

@@ -85,7 +85,10 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
     const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
     const std::int32_t credit_ms =
         range->survey.outage_ms + (is_datagram_hold ? range->survey.loss_ms : 0);
-    control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_)), 0);
+    // The hold of a datagram flow starts at most one timeout after its last packet.
+    const std::int32_t lead_ms =
+        is_datagram_hold ? state.timeouts.get_idle_timeout_ms(flow.protocol, control.state) : 0;
+    control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_) + lead_ms), 0);
   }
   if (const auto event = find_end_event(flow, control, range)) {
     if (!end_flow(context, control, *event, settings)) {
