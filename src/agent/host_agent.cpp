@@ -330,7 +330,9 @@ void HostAgent::send_report(MonotonicTime current_time) {
 void HostAgent::start_heartbeat(MonotonicTime current_time) {
   scheduler_.record_heartbeat(view_.get_config().settings().host_timeout_ms() * 1ms, current_time);
   leases_.restart_unrouted_probations(services_.borders.get_forwarding_revision(), current_time);
-  const bool has_live_flows = translator_.get_counters().live_flow_count != 0;
+  // A hold, too, depends on its peer's packets arriving.
+  const nat::TranslatorCounters counters = translator_.get_counters();
+  const bool has_live_flows = counters.live_flow_count + counters.held_tuple_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
 }
 

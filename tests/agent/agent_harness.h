@@ -18,7 +18,7 @@ inline constexpr std::uint32_t kGatewayId = 3;
 inline constexpr std::uint32_t kBorderCount = 16;
 inline constexpr Ipv4Address kVmAddress{10, 0, 0, 5};
 inline constexpr Ipv4Address kPublicAddress{203, 0, 113, 1};
-inline constexpr Endpoint kServer{{198, 51, 100, 1}, 443};
+inline constexpr Endpoint kServer{{198, 51, 100, 1}, 53};
 inline constexpr Duration kReuseDelay = 2s;
 inline constexpr Duration kUdpTimeout = 3s;
 

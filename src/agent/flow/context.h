@@ -12,7 +12,7 @@
 #ifdef __bpf__
 #define BLOCKNAT_FLOW_STEP extern "C" [[gnu::noinline]]
 #else
-#define BLOCKNAT_FLOW_STEP inline
+#define BLOCKNAT_FLOW_STEP [[gnu::always_inline]] inline
 #endif
 
 namespace blocknat::flow {

@@ -23,7 +23,7 @@ struct KeyHash {
     const uint64_t bits = (choice == 0 ? value >> 36 : value >> 8) & 0xfffffff;
     return static_cast<uint32_t>(bits * bucket_count >> 28);
   }
-  /// Never 0.
+  /// Never 0. It also selects where in a bucket the key is, unless that position is taken.
   constexpr uint8_t get_tag() const {
     return static_cast<uint8_t>(((value & 0xff) * 255 >> 8) + 1);
   }
@@ -97,8 +97,9 @@ BLOCKNAT_FLOW_STEP Slot search_private_index(Context* context, uint32_t table) {
   if (bucket == nullptr) {
     return kNoSlot;
   }
-  for (const uint32_t& shared_entry : bucket->private_entries) {
-    const uint32_t entry = load_shared(shared_entry);
+  for (uint32_t step = 0; step < kPrivateEntriesPerBucket; ++step) {
+    const uint32_t entry =
+        load_shared(bucket->private_entries[(hash.get_tag() + step) % kPrivateEntriesPerBucket]);
     if (entry >> kFlowIndexBits != hash.get_tag()) {
       continue;
     }
@@ -115,15 +116,25 @@ BLOCKNAT_FLOW_STEP Slot search_private_index(Context* context, uint32_t table) {
   return kNoSlot;
 }
 
+/// Compares eight tags at a time.
+inline bool has_tag(const Bucket& bucket, uint32_t tag) {
+  constexpr uint64_t kOnes = 0x0101010101010101;
+  const auto* const words = reinterpret_cast<const uint64_t*>(bucket.tags);
+  const uint64_t first = load_shared(words[0]) ^ tag * kOnes;
+  const uint64_t second = load_shared(words[1]) ^ tag * kOnes;
+  return ((((first - kOnes) & ~first) | ((second - kOnes) & ~second)) & kOnes << 7) != 0;
+}
+
 /// Searches one bucket for a record in any state, other than `ignored_slot`, with the public key
 /// that `context.flow` has.
 BLOCKNAT_FLOW_STEP Slot search_bucket(Context* context, Slot first_slot, uint32_t tag,
                                       Slot ignored_slot) {
   const Bucket* const bucket = context != nullptr ? find_bucket(*context, first_slot) : nullptr;
-  if (bucket == nullptr) {
+  if (bucket == nullptr || !has_tag(*bucket, tag)) {
     return kNoSlot;
   }
-  for (uint32_t index = 0; index < kFlowsPerBucket; ++index) {
+  for (uint32_t step = 0; step < kFlowsPerBucket; ++step) {
+    const uint32_t index = (tag + step) % kFlowsPerBucket;
     if (load_shared(bucket->tags[index]) == tag && first_slot + index != ignored_slot &&
         load_shared(bucket->flows[index].control).state != FlowState::Free &&
         bucket->flows[index].get_key(Direction::Inbound) ==
@@ -204,7 +215,8 @@ BLOCKNAT_FLOW_STEP int update_private_index(Context* context, Slot slot, uint32_
   }
   const uint32_t value = uint32_t{hash.get_tag()} << kFlowIndexBits | get_flow_index(slot);
   const uint32_t old_value = is_added != 0 ? 0 : value;
-  for (uint32_t& entry : bucket->private_entries) {
+  for (uint32_t step = 0; step < kPrivateEntriesPerBucket; ++step) {
+    uint32_t& entry = bucket->private_entries[(hash.get_tag() + step) % kPrivateEntriesPerBucket];
     if (load_shared(entry) == old_value && replace_shared(entry, old_value, old_value ^ value)) {
       return 1;
     }
@@ -227,7 +239,8 @@ BLOCKNAT_FLOW_STEP Slot claim_in_bucket(Context* context, Slot first_slot, uint3
     return kNoSlot;
   }
   const Control claimed{.time_ms = context->get_time_ms(), .state = FlowState::Claimed};
-  for (uint32_t index = 0; index < kFlowsPerBucket; ++index) {
+  for (uint32_t step = 0; step < kFlowsPerBucket; ++step) {
+    const uint32_t index = (tag + step) % kFlowsPerBucket;
     Flow& record = bucket->flows[index];
     if (load_shared(bucket->tags[index]) == 0 &&
         replace_shared(record.control, Control{}, claimed)) {

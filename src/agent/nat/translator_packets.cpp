@@ -33,32 +33,31 @@ void prefetch_bucket(Lookup& lookup) {
   lookup.hash =
       flow::compute_hash(make_key(PacketDirection, lookup.parsed), tables.get_state().hash_seed);
   lookup.bucket = &buckets[lookup.hash.get_bucket_index(buckets.size())];
+  const std::uint32_t tag = lookup.hash.get_tag();
   if constexpr (PacketDirection == flow::Direction::Outbound) {
-    __builtin_prefetch(lookup.bucket->private_entries);
+    __builtin_prefetch(&lookup.bucket->private_entries[tag % flow::kPrivateEntriesPerBucket]);
   } else {
     __builtin_prefetch(lookup.bucket->tags);
+    __builtin_prefetch(&lookup.bucket->flows[tag % flow::kFlowsPerBucket]);
+    __builtin_prefetch(&lookup.bucket->flows[(tag + 1) % flow::kFlowsPerBucket]);
   }
   __builtin_prefetch(tables.get_state().traffic);
 }
 
-template <flow::Direction PacketDirection>
-void prefetch_flow(const Lookup& lookup) {
-  const std::uint8_t tag = lookup.hash.get_tag();
-  for (std::uint32_t index = 0; index < flow::kFlowsPerBucket; ++index) {
-    if constexpr (PacketDirection == flow::Direction::Inbound) {
-      if (flow::load_shared(lookup.bucket->tags[index]) == tag) {
-        __builtin_prefetch(&lookup.bucket->flows[index]);
-        return;
-      }
-    } else if (const std::uint32_t entry = flow::load_shared(lookup.bucket->private_entries[index]);
-               entry >> flow::kFlowIndexBits == tag) {
-      const std::uint32_t flow_index = flow::get_flow_index(entry);
-      __builtin_prefetch(&lookup.vm->get_tables()
-                              .get_current_buckets()[flow_index / flow::kFlowsPerBucket]
-                              .flows[flow_index % flow::kFlowsPerBucket]);
-      return;
-    }
-  }
+/// Prefetches the flow that the private index most likely names.
+void prefetch_outbound_flow(const Lookup& lookup) {
+  const std::uint32_t tag = lookup.hash.get_tag();
+  const auto load_entry = [&](std::uint32_t index) {
+    return flow::load_shared(
+        lookup.bucket->private_entries[index % flow::kPrivateEntriesPerBucket]);
+  };
+  const std::uint32_t first = load_entry(tag);
+  const std::uint32_t second = load_entry(tag + 1);
+  const std::uint32_t index =
+      flow::get_flow_index(first >> flow::kFlowIndexBits == tag ? first : second);
+  __builtin_prefetch(&lookup.vm->get_tables()
+                          .get_current_buckets()[index / flow::kFlowsPerBucket]
+                          .flows[index % flow::kFlowsPerBucket]);
 }
 
 /// Calls `find_vm`, and later `translate`, with each packet and its Lookup.
@@ -83,8 +82,8 @@ void process_batch(std::span<Packet> packets, Finder find_vm, Translate translat
       }
     }
     for (const Lookup& lookup : lookups) {
-      if (lookup.bucket != nullptr) {
-        prefetch_flow<PacketDirection>(lookup);
+      if (PacketDirection == flow::Direction::Outbound && lookup.bucket != nullptr) {
+        prefetch_outbound_flow(lookup);
       }
     }
     for (std::size_t index = 0; index < lookups.size(); ++index) {

@@ -101,6 +101,7 @@ class Vm final : public flow::FlowListener {
   void resize_table();
   std::uint32_t choose_bucket_count() const;
   void update_flow_limit();
+  Duration get_sweep_interval() const;
   void schedule_work();
 
   Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::uint32_t kSweptBucketsPerSlice = 256;
 constexpr Duration kMinSweepInterval = 20ms;
-constexpr Duration kMaxSweepInterval = 2s;
 constexpr Duration kPressureSweepInterval = 200ms;
 /// Sweeps take about a twentieth of a CPU at most.
 constexpr Duration kMinSweepIntervalPerBucket = 4us;
@@ -242,26 +241,34 @@ void Vm::update_flow_limit() {
       has_own_limit ? gateway_.max_flows_per_vm : std::min<std::int64_t>(share, INT32_MAX));
 }
 
+/// A timeout ends late by one interval at most: a thirtieth of the shortest one, or an eighth where
+/// the sweeps would be a large part of a connection's cost.
+Duration Vm::get_sweep_interval() const {
+  constexpr std::int32_t kMinBusyRecordCount = 1000;
+  const flow::VmState& state = get_state();
+  const Duration shortest_timeout =
+      std::min<Duration>({gateway_.tcp_established_timeout, gateway_.tcp_transitory_timeout,
+                          gateway_.udp_timeout, gateway_.icmp_timeout, gateway_.reuse_delay, 60s});
+  Duration interval =
+      shortest_timeout / (flow::load_shared(state.record_count) < kMinBusyRecordCount ? 30 : 8);
+  if (pool_status_.is_under_pressure && ports_.has_closed_range()) {
+    interval = std::min(interval, kPressureSweepInterval);
+  }
+  return std::max(
+      {interval, kMinSweepInterval, kMinSweepIntervalPerBucket * state.tables.bucket_count});
+}
+
 void Vm::schedule_work() {
   const MonotonicTime current_time = host_.current_time;
   evaluation_deadline_ = tables_.is_creating()      ? current_time + kCreationPollInterval
                          : pending_packets_.empty() ? kNoDeadline
                                                     : retry_time_;
-  const flow::VmState& state = get_state();
-  const bool has_work = flow::load_shared(state.record_count) > 0 || planner_.is_decaying() ||
+  const bool has_work = flow::load_shared(get_state().record_count) > 0 || planner_.is_decaying() ||
                         ports_.has_closed_range() || ports_.get_probation_count() != 0 ||
                         tables_.is_moving() || current_time < resize_time_ ||
                         sweep_result_.tuple_count + sweep_result_.busy_count != 0;
   if (has_work) {
-    const Duration shortest_timeout =
-        std::min({gateway_.tcp_established_timeout, gateway_.tcp_transitory_timeout,
-                  gateway_.udp_timeout, gateway_.icmp_timeout, gateway_.reuse_delay});
-    const Duration interval =
-        std::max(std::clamp<Duration>(shortest_timeout / 30, kMinSweepInterval,
-                                      pool_status_.is_under_pressure && ports_.has_closed_range()
-                                          ? kPressureSweepInterval
-                                          : kMaxSweepInterval),
-                 kMinSweepIntervalPerBucket * state.tables.bucket_count);
+    const Duration interval = get_sweep_interval();
     // The VMs of a host sweep at the same moments, and other hosts at other ones.
     const Duration phase = (current_time.time_since_epoch() + host_.sweep_phase) % interval;
     sweep_deadline_ = std::min(sweep_deadline_, current_time + interval - phase);

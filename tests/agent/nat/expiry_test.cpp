@@ -3,6 +3,9 @@
 namespace blocknat::nat {
 namespace {
 
+/// Like kSweepDelay, for a table with many flows.
+constexpr Duration kBusySweepDelay = 7600ms;
+
 class ExpiryTest : public TranslatorTest {
  protected:
   static constexpr std::size_t kFlowCount = 50000;
@@ -32,11 +35,11 @@ class ExpiryTest : public TranslatorTest {
 
 TEST_F(ExpiryTest, SimultaneousExpiryRunsInSlicesAndFinishesOnTime) {
   EXPECT_LE(measure_largest_decrease(&TranslatorCounters::live_flow_count,
-                                     gateway.udp_timeout + kSweepDelay),
+                                     gateway.udp_timeout + kBusySweepDelay),
             256 * flow::kFlowsPerBucket);
   EXPECT_EQ(get_counters().held_tuple_count, kFlowCount);
   EXPECT_LE(measure_largest_decrease(&TranslatorCounters::held_tuple_count,
-                                     gateway.reuse_delay + kSweepDelay),
+                                     gateway.reuse_delay + kBusySweepDelay),
             256 * flow::kFlowsPerBucket);
   EXPECT_EQ(get_counters().held_tuple_count, 0U);
 }
@@ -44,7 +47,7 @@ TEST_F(ExpiryTest, SimultaneousExpiryRunsInSlicesAndFinishesOnTime) {
 TEST_F(ExpiryTest, MemoryIsReturnedAfterABurstAndLongFlowsSurvive) {
   Connection connection = open_connection({vm});
   const std::size_t peak_usage = translator->get_memory_usage();
-  advance_time(gateway.udp_timeout + gateway.reuse_delay + 2 * kSweepDelay);
+  advance_time(gateway.udp_timeout + gateway.reuse_delay + 2 * kBusySweepDelay);
   // The table also lists the VM's 1,000 blocks.
   EXPECT_LE(translator->get_memory_usage(), 2000 * sizeof(flow::Bucket));
   EXPECT_LT(translator->get_memory_usage(), peak_usage);
