@@ -94,6 +94,7 @@ TEST_F(RestartTest, StoredDeclarationMakesAnAgentWithoutControllersRefuse) {
   advance_time(2s);
 
   EXPECT_FALSE(send_request(4000));
+  advance_time(1ms);
 
   ASSERT_EQ(vm_packets.size(), 1U);
   ParsedPacket refusal;

@@ -159,6 +159,21 @@ std::vector<SentPacket> mask_public_ports(std::vector<SentPacket> packets) {
   return packets;
 }
 
+/// Clears the part of an outbound TCP segment's sequence number that a shift changes by a random
+/// amount. Returns that part.
+std::uint16_t mask_shift(SentPacket& packet) {
+  ParsedPacket parsed;
+  if (!packet.lease_id.is_valid() || parse_packet(packet.bytes, parsed) != ParseStatus::Ok ||
+      parsed.kind != PacketKind::Tcp || parsed.is_fragment) {
+    return 0;
+  }
+  auto& sequence = view_header<TcpHeader>(&packet.bytes[parsed.ip_header_length]).sequence;
+  const std::uint32_t value = sequence.get();
+  sequence.set(value & 0xffff);
+  fill_transport_checksum(packet.bytes);
+  return value >> 16U;
+}
+
 auto list_flows(const nat::Translator& translator) {
   std::multiset<std::tuple<VmId, Endpoint, Endpoint, nat::FlowState>> flows;
   translator.visit_flows([&](const nat::FlowInfo& flow) {
@@ -176,6 +191,9 @@ class DifferentialRun {
   void send_next_packet() {
     Connection& connection = connections_[random_.draw_below(connections_.size())];
     if (connection.packet_count == 0 || random_.draw_bool(0.05)) {
+      connection = draw_connection();
+    }
+    while (shifted_sockets_.contains({connection.client, connection.server})) {
       connection = draw_connection();
     }
     const bool is_outbound =
@@ -215,9 +233,22 @@ class DifferentialRun {
   /// Compares the agents' output for `input`, and stores the reference's in `expected`.
   void compare_sent_packets(const Bytes& input, std::vector<SentPacket>& expected) {
     expected = reference.take_sent_packets();
-    const std::vector<SentPacket> actual = accelerated.take_sent_packets();
+    std::vector<SentPacket> actual = accelerated.take_sent_packets();
+    // The agents' shifts differ, so the socket of a shifted SYN is not used again.
+    SentPacket original{.lease_id = LeaseId(1), .bytes = input};
+    if (ParsedPacket parsed; expected.size() == 1 && actual.size() == 1 &&
+                             parse_packet(input, parsed) == ParseStatus::Ok &&
+                             parsed.kind == PacketKind::Tcp && expected[0].lease_id.is_valid()) {
+      const std::uint16_t upper_half = mask_shift(original);
+      if (SentPacket sent = expected[0]; mask_shift(sent) != upper_half) {
+        expected[0] = sent;
+        EXPECT_NE(mask_shift(actual[0]), upper_half);
+        shifted_sockets_.emplace(parsed.source, parsed.destination);
+      }
+    }
     ASSERT_TRUE(mask_public_ports(actual) == mask_public_ports(expected))
-        << "input=" << fmt::format("{:02x}", fmt::join(input, " "));
+        << fmt::format("input={:02x}\nexpected={:02x}\nactual={:02x}", fmt::join(input, " "),
+        fmt::join(expected.empty() ? Bytes() : expected[0].bytes, " "), fmt::join(actual.empty() ? Bytes() : actual[0].bytes, " "));
     if (!expected.empty()) {
       mapping_.record_packets(expected[0], actual[0]);
     }
@@ -299,6 +330,7 @@ class DifferentialRun {
 
   Random random_;
   TupleMapping mapping_;
+  std::set<std::pair<Endpoint, Endpoint>> shifted_sockets_;
   std::array<Connection, 16> connections_;
 };
 
@@ -321,8 +353,12 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
     agent->translator.remove_gateway(kGateway.id, get_monotonic_time());
     agent->run_timers();
   }
-  EXPECT_TRUE(std::ranges::is_permutation(mask_public_ports(run.accelerated.take_sent_packets()),
-                                          mask_public_ports(run.reference.take_sent_packets())));
+  const auto take_resets = [](AgentUnderTest& agent) {
+    std::vector<SentPacket> packets = agent.take_sent_packets();
+    std::ranges::for_each(packets, mask_shift);
+    return mask_public_ports(packets);
+  };
+  EXPECT_TRUE(std::ranges::is_permutation(take_resets(run.accelerated), take_resets(run.reference)));
   EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
             run.reference.translator.get_counters().held_tuple_count);
 }

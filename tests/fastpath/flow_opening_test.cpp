@@ -7,6 +7,7 @@
 #include "packet/build.h"
 #include "packet/checksum.h"
 #include "packet/tcp_options.h"
+#include "packet/tcp_tracking.h"
 #include "tests/fastpath/agent_under_test.h"
 
 namespace blocknat::fastpath {
@@ -83,6 +84,7 @@ class FlowOpeningTest : public OpeningTest, public testing::WithParamInterface<I
   void use_all_ports() {
     for (std::uint16_t port = 1; port <= kPortCount; ++port) {
       agent_->send_from_vm(0, make_first_packet(port));
+      agent_->run_timers();
       ASSERT_TRUE(agent_->take_sent_packets().at(0).lease_id.is_valid());
     }
   }
@@ -198,6 +200,7 @@ TEST_F(OpeningTest, ShiftsAConnectionOnARecentTupleInBothDirections) {
   const auto send_syn = [&](std::uint16_t port) {
     agent_->send_from_vm(
         0, make_segment({{kVmAddress, port}, kServer, kSequence, 0, kTcpSyn, 1000, syn_options}));
+    agent_->run_timers();
     return agent_->take_sent_packets().at(0);
   };
   for (std::uint16_t port = 1; port <= kPortCount; ++port) {
