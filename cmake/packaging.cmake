@@ -17,7 +17,7 @@ set(CPACK_INSTALL_PREFIX /usr)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "iproute2, passwd, procps")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "iproute2, nftables, passwd, procps")
 # Only controllers need etcd, and Debian's package starts an instance of its own.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, bird2, python3, libvirt-clients")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst

@@ -97,16 +97,17 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
                              [this](const std::function<void()>& replace_table) {
                                call_core(&AgentCore::rebuild_offload, 0, replace_table);
                              }}),
-      devices_(
-          loop, send_workers_,
-          {.on_packets =
-               [this](VmId vm_id, std::span<const std::span<std::uint8_t>> packets) {
-                 // The upcalls are usually older.
-                 if (!fast_path_driver_ || fast_path_driver_->receive_upcalls()) {
-                   call_core(&AgentCore::handle_device_packets, vm_id, packets);
-                 }
-               },
-           .on_loss = [this](VmId vm_id) { call_core(&AgentCore::handle_device_loss, vm_id); }}),
+      devices_(loop, {configuration_.data_directory, configuration_.underlay.address},
+               {.on_packets =
+                    [this](VmId vm_id, std::span<const std::span<std::uint8_t>> packets) {
+                      // The upcalls are usually older.
+                      if (!fast_path_driver_ || fast_path_driver_->receive_upcalls()) {
+                        call_core(&AgentCore::handle_device_packets, vm_id, packets);
+                      }
+                    },
+                .on_loss = [this](VmId vm_id) { call_core(&AgentCore::handle_device_loss, vm_id); },
+                .send_packets = std::bind_front(&SendWorkers::send_packets, &send_workers_),
+                .finish_sends = [this] { send_workers_.wait_until_idle(); }}),
       flow_log_(configuration_.flow_log_path),
       core_timer_(loop, [this] { call_core(&AgentCore::handle_timeout); }) {}
 

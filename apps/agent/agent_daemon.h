@@ -6,13 +6,13 @@
 
 #include "agent/agent_core.h"
 #include "apps/agent/configuration.h"
-#include "apps/agent/device_manager.h"
 #include "apps/agent/fast_path_driver.h"
 #include "apps/agent/fast_path_loader.h"
 #include "apps/agent/flow_log.h"
 #include "apps/agent/host_lock.h"
 #include "apps/agent/socket_reader.h"
 #include "apps/agent/tunnel_sender.h"
+#include "attachment/device_manager.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/http/http.h"
 #include "io/session/session.h"
@@ -83,7 +83,7 @@ class AgentDaemon final : private AgentEnvironment {
   /// Null without stand-in VMs.
   std::unique_ptr<DatagramSocket> link_socket_;
   FastPathLoader fast_path_loader_;
-  DeviceManager devices_;
+  attachment::DeviceManager devices_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
   Timer core_timer_;

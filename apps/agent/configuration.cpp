@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/default_ports.h"
-#include "io/device/interfaces.h"
+#include "io/device/underlay_links.h"
 #include "packet/headers.h"
 #include "protocol/tunnel_header.h"
 
@@ -59,7 +59,7 @@ Status parse_endpoints(const AgentOptions& options, Configuration& configuration
 }
 
 Result<std::uint32_t> compute_tunnel_mtu(Ipv4Address underlay_address) {
-  const Result<unsigned> mtu = find_interface(underlay_address).and_then(query_interface_mtu);
+  const Result<unsigned> mtu = query_underlay_mtu(underlay_address);
   if (!mtu) {
     return make_error("--underlay: {}", mtu.error().message);
   }

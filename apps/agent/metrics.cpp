@@ -91,12 +91,26 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   visit_reasons<IngressDrop>(
       [&](IngressDrop reason) { add_drops(to_string(reason), core.get_counters().drops[reason]); });
   add_drops("no_border", sum_host_counters(core, &HostCounters::unroutable_packets));
+  const attachment::AttachmentCounters devices = components.devices.get_counters();
   add_drops("send_error", components.tunnel.get_counters().send_error_count +
-                              components.send_workers.get_error_count());
-  const DeviceCounters devices = components.devices.get_counters();
+                              components.send_workers.get_error_count() + devices.send_error_count);
   add_drops("overload", components.tunnel.query_loss_count());
+  add_drops("interface_overload", devices.overflow_count);
   add_drops("malformed_offload", devices.malformed_count);
-  add_drops("interface_closed", devices.send_error_count);
+  add_drops("interface_closed", devices.closed_count);
+  add_drops("other_guest", devices.other_guest_count);
+  for (const auto& [interface, count] : {std::pair{"vm", devices.vm_interface_drop_count},
+                                         std::pair{"underlay", devices.underlay_drop_count}}) {
+    metrics.add_counter("blocknat_agent_interface_drops_total",
+                        "Frames that network devices and their qdiscs have dropped.", count,
+                        {{"interface", interface}});
+  }
+  using enum attachment::PacketPath;
+  for (const attachment::PacketPath path : {Direct, Transmit, GatewayPort, UserSpace}) {
+    metrics.add_gauge(
+        "blocknat_agent_vm_paths", "Attached VMs by the path that applies the host's rules.",
+        components.devices.count_devices(path), {{"path", std::string(to_string(path))}});
+  }
   metrics.add_gauge("blocknat_agent_flood_limits",
                     "Pairs of public address and protocol whose inbound packets are sampled.",
                     core.get_flood_limits().size());

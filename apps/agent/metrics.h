@@ -1,9 +1,10 @@
 #pragma once
 
 #include "agent/agent_core.h"
-#include "apps/agent/device_manager.h"
 #include "apps/agent/fast_path_loader.h"
 #include "apps/agent/flow_log.h"
+#include "apps/agent/send_workers.h"
+#include "attachment/device_manager.h"
 #include "io/daemon/metrics.h"
 #include "io/datagram/datagram_socket.h"
 
@@ -12,7 +13,7 @@ namespace blocknat::agent {
 struct MonitoredComponents {
   const AgentCore& core;
   const DatagramSocket& tunnel;
-  const DeviceManager& devices;
+  const attachment::DeviceManager& devices;
   const SendWorkers& send_workers;
   const FlowLog& flow_log;
   const FastPathLoader& fast_path_loader;

@@ -1,1 +1,1 @@
-blocknat_add_library(dev DEPENDS blocknat_api_client blocknat_launcher)
+blocknat_add_library(dev DEPENDS blocknat_api_client blocknat_device blocknat_launcher)

@@ -1,6 +1,10 @@
 #include "dev/dev_network.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "base/hash.h"
+#include "io/device/ethernet.h"
 
 namespace blocknat::dev {
 namespace {
@@ -9,6 +13,8 @@ using launcher::NodeKind;
 using launcher::NodeSpec;
 
 constexpr std::string_view kTapPrefix = "tap:";
+/// Such an interface belongs to a guest of libvirt.
+constexpr std::string_view kLibvirtPrefix = "bn-";
 
 std::string get_device_name(const VmAttachment& attachment) {
   return attachment.interface.substr(
@@ -16,6 +22,14 @@ std::string get_device_name(const VmAttachment& attachment) {
 }
 
 /// Only such names are written into ip commands.
+/// Like a real guest, a VM keeps its MAC address when it gets a new interface.
+std::string make_guest_mac_address(const std::string& vm_name) {
+  MacAddress mac_address{0x06};
+  const std::uint64_t hash = hash_bytes(vm_name);
+  std::memcpy(&mac_address[1], &hash, mac_address.size() - 1);
+  return format_mac_address(mac_address);
+}
+
 bool is_plain_device_name(const std::string& name) {
   return !name.empty() && std::ranges::all_of(name, [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
@@ -162,6 +176,7 @@ Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms)
   Status result;
   for (const auto& [name, attachment] : vms) {
     if (!node_namespaces_.contains(attachment.host) ||
+        attachment.interface.starts_with(kLibvirtPrefix) ||
         !is_plain_device_name(get_device_name(attachment))) {
       continue;
     }
@@ -192,10 +207,10 @@ Status DevNetwork::connect_vm(const std::string& name, const VmAttachment& attac
                                        vm_namespace->get_path())));
   vm_links_[name] = link;
   return vm_namespace->run_ip_commands(
-      fmt::format("link set eth0 up\n"
+      fmt::format("link set eth0 address {} up\n"
                   "address add {}/32 dev eth0\n"
                   "route add default via 169.254.1.1 dev eth0 onlink\n",
-                  attachment.address));
+                  make_guest_mac_address(name), attachment.address));
 }
 
 // Fails until the agent has created its TAP device.

@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "fastpath/bpf/segment_size_maps.h"
-#include "fastpath/routes.h"
 #include "io/device/interfaces.h"
 #include "io/socket.h"
 
@@ -21,10 +20,9 @@ constexpr unsigned kAllInterfaces = 0;
 
 }  // namespace
 
-bool SegmentSizeRecorder::is_required(unsigned interface_index) {
+bool SegmentSizeRecorder::is_required() {
   utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, "6.2") < 0 &&
-         query_link(interface_index).value_or(LinkProperties()).is_veth;
+  return uname(&system) == 0 && strverscmp(system.release, "6.2") < 0;
 }
 
 Result<SegmentSizeRecorder> SegmentSizeRecorder::start() {

@@ -11,8 +11,8 @@ namespace blocknat::fastpath {
 /// socket cannot report its segment size, but a socket filter can read it.
 class SegmentSizeRecorder {
  public:
-  /// Returns whether a packet socket on the interface needs a recorder.
-  static bool is_required(unsigned interface_index);
+  /// Returns whether a packet socket on a veth needs a recorder.
+  static bool is_required();
   static Result<SegmentSizeRecorder> start();
 
   /// Returns 0 if `frame` is unknown.

@@ -209,7 +209,7 @@ class SubjectChecker {
       add_finding("etcd", store::check_etcd_version(config.etcd_program));
       add_finding("store member", check_store_member(config, address));
     } else if (interface_name) {
-      add_finding("underlay MTU", check_underlay_mtu(*interface_name, config.vm_mtu),
+      add_finding("underlay MTU", check_underlay_mtu(address, config.vm_mtu),
                   /*is_advisory=*/true);
       add_finding("TUN driver", check_tun_device());
     }

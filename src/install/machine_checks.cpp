@@ -1,18 +1,19 @@
 #include "install/machine_checks.h"
 
-#include "io/device/interfaces.h"
+#include "io/device/underlay_links.h"
 #include "io/file.h"
 #include "io/socket.h"
 #include "protocol/tunnel_header.h"
 
 namespace blocknat::install {
 
-Result<std::string> check_underlay_mtu(const std::string& interface_name, unsigned vm_mtu) {
-  BLOCKNAT_ASSIGN_OR_RETURN(mtu, query_interface_mtu(interface_name));
+Result<std::string> check_underlay_mtu(Ipv4Address address, unsigned vm_mtu) {
+  BLOCKNAT_ASSIGN_OR_RETURN(mtu, query_underlay_mtu(address));
   const unsigned required_mtu = vm_mtu + tunnel::kEncapsulationOverhead;
   if (mtu < required_mtu) {
-    return make_error("{} has MTU {}; below {}, VM packets of {} bytes need path MTU discovery",
-                      interface_name, mtu, required_mtu, vm_mtu);
+    return make_error(
+        "the underlay has MTU {}; below {}, VM packets of {} bytes need path MTU discovery", mtu,
+        required_mtu, vm_mtu);
   }
   return std::to_string(mtu);
 }

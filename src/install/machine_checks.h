@@ -9,8 +9,8 @@
 
 namespace blocknat::install {
 
-/// Checks that a VM's packet of `vm_mtu` bytes fits into a tunnel packet on `interface_name`.
-Result<std::string> check_underlay_mtu(const std::string& interface_name, unsigned vm_mtu);
+/// Checks that a VM's packet of `vm_mtu` bytes fits into a tunnel packet from `address`.
+Result<std::string> check_underlay_mtu(Ipv4Address address, unsigned vm_mtu);
 
 Result<std::string> check_disk_space(const std::filesystem::path& data_directory);
 Result<std::string> check_tun_device();

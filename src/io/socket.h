@@ -1,8 +1,11 @@
 // Typed forms of the socket interface's addresses and options.
 #pragma once
 
+#include <linux/sock_diag.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+
+#include <array>
 
 #include "base/address.h"
 
@@ -20,6 +23,15 @@ inline Endpoint to_endpoint(const sockaddr_in& address) {
 template <typename Value>
 bool set_socket_option(int descriptor, int level, int option, const Value& value) {
   return setsockopt(descriptor, level, option, &value, sizeof value) == 0;
+}
+
+/// Returns the SK_MEMINFO value at `index`, or `fallback` if the kernel does not report it.
+inline std::size_t query_socket_memory(int descriptor, std::size_t index,
+                                       std::size_t fallback = SIZE_MAX) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof values;
+  return getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size) == 0 ? values[index]
+                                                                                   : fallback;
 }
 
 enum class SocketBuffer : std::uint8_t { Receive, Send };

@@ -121,14 +121,13 @@ void AgentFastPath::replace_table(const BpfObject& successor) {
 }
 
 void AgentFastPath::attach_vm(const VmAttachment& attachment) {
-  const std::optional<LinkProperties> link = query_link(attachment.interface_index);
   // A VmPort is reused only after its VM is detached and has no entry left.
   std::uint16_t port_index = 0;
   while (port_index < ports_.size() &&
          (ports_[port_index].interface.interface_index != 0 || flows_.has_entries(port_index))) {
     ++port_index;
   }
-  if (!link || port_index == ports_.size() || vms_.contains(attachment.port_handle)) {
+  if (port_index == ports_.size() || vms_.contains(attachment.port_handle)) {
     return;
   }
   const Vm& vm =
@@ -136,12 +135,12 @@ void AgentFastPath::attach_vm(const VmAttachment& attachment) {
                                       .gateway = attachment.gateway,
                                       .bridge_port_socket = attachment.bridge_port_socket};
   const Delivery existing_delivery =
-      link->has_remote_peer ? Delivery::ReceiveOnPeer : Delivery::Transmit;
+      attachment.may_redirect_to_peer ? Delivery::ReceiveOnPeer : Delivery::Transmit;
   ports_[vm.port_index] = {
       .port_handle = attachment.port_handle,
       .interface = {.interface_index = attachment.interface_index,
                     .max_packet_size =
-                        static_cast<std::uint16_t>(std::min(link->mtu, options_.vm_mtu)),
+                        static_cast<std::uint16_t>(std::min(attachment.mtu, options_.vm_mtu)),
                     .delivery = attachment.is_own_tap ? Delivery::Receive : existing_delivery,
                     .ethernet = get_ethernet_addresses(*vm.gateway)},
       .is_bridge_port = vm.bridge_port_socket >= 0};

@@ -26,6 +26,9 @@ struct AgentFastPathOptions {
 struct VmAttachment {
   std::uint64_t port_handle = 0;
   unsigned interface_index = 0;
+  unsigned mtu = 1500;
+  /// The interface is a veth with a peer in another namespace, and has no egress rules.
+  bool may_redirect_to_peer = false;
   /// The agent, not the VM, holds the interface's descriptor.
   bool is_own_tap = false;
   /// The agent's packet socket if the interface is a bridge port, and otherwise -1.

@@ -1,12 +1,10 @@
 #include "io/datagram/datagram_socket.h"
 
-#include <linux/sock_diag.h>
 #include <netinet/udp.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
-#include <limits>
 #include <utility>
 
 #include "io/clock.h"
@@ -85,15 +83,6 @@ std::size_t get_segment_size(const mmsghdr& message) {
     std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
   }
   return segment_size > 0 ? static_cast<std::size_t>(segment_size) : message.msg_len;
-}
-
-/// Returns the SK_MEMINFO value at `index`.
-std::size_t query_socket_memory(int descriptor, std::size_t index) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> values{};
-  socklen_t size = sizeof values;
-  return getsockopt(descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size) == 0
-             ? values[index]
-             : std::numeric_limits<std::size_t>::max();
 }
 
 }  // namespace

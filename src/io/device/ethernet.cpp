@@ -1,5 +1,7 @@
 #include "io/device/ethernet.h"
 
+#include <fmt/format.h>
+
 #include "packet/headers.h"
 
 namespace blocknat {
@@ -10,6 +12,10 @@ bool is_unicast(const MacAddress& mac_address) {
 }
 
 }  // namespace
+
+std::string format_mac_address(const MacAddress& mac_address) {
+  return fmt::format("{:02x}", fmt::join(mac_address, ":"));
+}
 
 EthernetGateway::EthernetGateway(Ipv4Address vm_address, Ipv4Address next_hop)
     : vm_address_(vm_address), next_hop_(next_hop) {
@@ -24,7 +30,7 @@ bool EthernetGateway::accept_ipv4_frame(std::span<const std::uint8_t> frame) {
   const auto& ethernet = view_header<EthernetHeader>(frame.data());
   // Replies to a group address would reach every station on a bridge.
   if (ethernet.type.get() != kEtherTypeIpv4 || ethernet.destination != outgoing_header_.source ||
-      !is_unicast(ethernet.source)) {
+      !is_unicast(ethernet.source) || !accept_station(ethernet.source)) {
     return false;
   }
   const auto packet = frame.subspan(sizeof(EthernetHeader));
@@ -35,8 +41,7 @@ bool EthernetGateway::accept_ipv4_frame(std::span<const std::uint8_t> frame) {
   return true;
 }
 
-std::optional<ArpFrame> EthernetGateway::answer_arp_request(
-    std::span<const std::uint8_t> frame) const {
+std::optional<ArpFrame> EthernetGateway::answer_arp_request(std::span<const std::uint8_t> frame) {
   if (frame.size() < sizeof(ArpFrame)) {
     return std::nullopt;
   }
@@ -44,7 +49,7 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(
   if (request.ethernet.type.get() != kEtherTypeArp || request.kind.get() != ArpFrame::kRequest ||
       request.sender_address.get() != vm_address_.get_value() ||
       request.target_address.get() != next_hop_.get_value() ||
-      !is_unicast(request.sender_mac_address)) {
+      !is_unicast(request.sender_mac_address) || !accept_station(request.sender_mac_address)) {
     return std::nullopt;
   }
   ArpFrame reply{
@@ -55,6 +60,17 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(
       .target_address = request.sender_address};
   reply.kind.set(ArpFrame::kReply);
   return reply;
+}
+
+bool EthernetGateway::accept_station(const MacAddress& mac_address) {
+  const MacAddress& vm_mac_address = outgoing_header_.destination;
+  if (!is_pinned_ || mac_address == vm_mac_address || !is_unicast(vm_mac_address)) [[likely]] {
+    refused_station_.reset();
+    return true;
+  }
+  refused_station_ = mac_address;
+  ++refused_frame_count_;
+  return false;
 }
 
 void EthernetGateway::set_vm_mac_address(const MacAddress& mac_address) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 
 #include "base/address.h"
@@ -12,6 +13,8 @@
 namespace blocknat {
 
 using MacAddress = std::array<std::uint8_t, 6>;
+
+std::string format_mac_address(const MacAddress& mac_address);
 
 inline constexpr std::uint16_t kEtherTypeIpv4 = 0x0800;
 inline constexpr std::uint16_t kEtherTypeArp = 0x0806;
@@ -55,19 +58,31 @@ class EthernetGateway {
   /// Returns whether `frame` is an IPv4 packet addressed to the gateway.
   bool accept_ipv4_frame(std::span<const std::uint8_t> frame);
   /// Returns the reply if `frame` is the VM's ARP request for the next hop.
-  std::optional<ArpFrame> answer_arp_request(std::span<const std::uint8_t> frame) const;
+  std::optional<ArpFrame> answer_arp_request(std::span<const std::uint8_t> frame);
 
+  Ipv4Address get_next_hop() const { return next_hop_; }
   /// The destination is the source of the last accepted packet with the VM's address, or zero.
   const EthernetHeader& get_outgoing_header() const { return outgoing_header_; }
   void set_vm_mac_address(const MacAddress& mac_address);
   /// Returns true once after another station has started to use the VM's address.
   bool take_station_change() { return std::exchange(has_station_changed_, false); }
 
+  /// Makes the VM's MAC address final once it is known. Other stations' frames are then refused.
+  void pin_vm_mac_address() { is_pinned_ = true; }
+  /// Returns the refused station, if it has sent a frame since the VM's last one.
+  const std::optional<MacAddress>& get_refused_station() const { return refused_station_; }
+  std::uint64_t get_refused_frame_count() const { return refused_frame_count_; }
+
  private:
+  bool accept_station(const MacAddress& mac_address);
+
   Ipv4Address vm_address_;
   Ipv4Address next_hop_;
   EthernetHeader outgoing_header_{};
   bool has_station_changed_ = false;
+  bool is_pinned_ = false;
+  std::optional<MacAddress> refused_station_;
+  std::uint64_t refused_frame_count_ = 0;
 };
 
 }  // namespace blocknat

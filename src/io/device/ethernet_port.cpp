@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "io/socket.h"
+
 namespace blocknat {
 namespace {
 
@@ -34,6 +36,11 @@ void EthernetPort::answer_arp_requests() {
   }
 }
 
+std::uint64_t EthernetPort::query_overflow_count() const {
+  return query_socket_memory(get_descriptor(), SK_MEMINFO_DROPS, /*fallback=*/0) +
+         query_socket_memory(get_arp_descriptor(), SK_MEMINFO_DROPS, /*fallback=*/0);
+}
+
 std::span<const std::uint8_t> EthernetPort::get_link_header() const {
   return view_bytes(gateway_.get_outgoing_header());
 }
@@ -46,7 +53,7 @@ bool EthernetPort::accept_frame(std::span<const std::uint8_t> frame) {
   return false;
 }
 
-void EthernetPort::answer_arp_request(int descriptor, std::span<const std::uint8_t> frame) const {
+void EthernetPort::answer_arp_request(int descriptor, std::span<const std::uint8_t> frame) {
   if (const std::optional<ArpFrame> reply = gateway_.answer_arp_request(frame)) {
     const ArpMessage message{.frame = *reply};
     // The VM repeats a request whose reply is lost.

@@ -17,11 +17,13 @@ class EthernetPort final : public DevicePort {
   void answer_arp_requests();
 
   EthernetGateway& get_gateway() { return gateway_; }
+  /// Returns the number of frames that did not fit the receive queue of a packet socket.
+  std::uint64_t query_overflow_count() const;
 
  private:
   std::span<const std::uint8_t> get_link_header() const override;
   bool accept_frame(std::span<const std::uint8_t> frame) override;
-  void answer_arp_request(int descriptor, std::span<const std::uint8_t> frame) const;
+  void answer_arp_request(int descriptor, std::span<const std::uint8_t> frame);
 
   FileDescriptor arp_descriptor_;
   EthernetGateway gateway_;

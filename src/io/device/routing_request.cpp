@@ -5,8 +5,8 @@
 
 namespace blocknat {
 
-FileDescriptor open_routing_socket() {
-  return FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+FileDescriptor open_routing_socket(int protocol) {
+  return FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol));
 }
 
 bool RoutingRequest::execute() {
@@ -21,7 +21,7 @@ bool RoutingRequest::execute_dump(const Visitor& visit, const std::function<void
     if (errno != EINTR || restart_count == kMaxRestartCount) {
       return false;
     }
-    socket_ = open_routing_socket();  // The old one holds the rest of the dump.
+    socket_ = open_routing_socket(protocol_);  // The old one holds the rest of the dump.
     std::ranges::copy(request, buffer_.begin());
     on_restart();
   }
@@ -65,6 +65,26 @@ const nlattr* find_nested_attribute(const nlattr* parent, std::uint16_t type) {
   return parent == nullptr
              ? nullptr
              : find_attribute(mnl_attr_get_payload(parent), mnl_attr_next(parent), type);
+}
+
+std::vector<const nlattr*> list_nested_attributes(const nlattr* parent) {
+  std::vector<const nlattr*> attributes;
+  if (parent != nullptr) {
+    const auto append = [](const nlattr* attribute, void* output) {
+      static_cast<decltype(attributes)*>(output)->push_back(attribute);
+      return MNL_CB_OK;
+    };
+    mnl_attr_parse_nested(parent, append, &attributes);
+  }
+  return attributes;
+}
+
+std::string read_string(const nlattr* attribute) {
+  if (attribute == nullptr) {
+    return {};
+  }
+  const char* text = mnl_attr_get_str(attribute);
+  return {text, strnlen(text, mnl_attr_get_payload_len(attribute))};
 }
 
 }  // namespace blocknat

@@ -3,15 +3,18 @@
 
 #include <libmnl/libmnl.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <functional>
+#include <string>
 #include <vector>
 
 #include "io/file_descriptor.h"
 
 namespace blocknat {
 
-FileDescriptor open_routing_socket();
+FileDescriptor open_routing_socket(int protocol = NETLINK_ROUTE);
 
 /// One request and its response, which the kernel queues before send() returns.
 class RoutingRequest {
@@ -20,7 +23,9 @@ class RoutingRequest {
   using Visitor = std::function<bool(const nlmsghdr*)>;
 
   template <typename Body>
-  RoutingRequest(std::uint16_t type, std::uint16_t flags, const Body& body) {
+  RoutingRequest(std::uint16_t type, std::uint16_t flags, const Body& body,
+                 int protocol = NETLINK_ROUTE)
+      : protocol_(protocol) {
     mnl_nlmsg_put_header(buffer_.data());
     get_message()->nlmsg_type = type;
     get_message()->nlmsg_flags = NLM_F_REQUEST | flags;
@@ -44,7 +49,8 @@ class RoutingRequest {
   /// Returns a MNL_CB_* value.
   int receive_messages(mnl_cb_t callback, void* context);
 
-  FileDescriptor socket_ = open_routing_socket();
+  int protocol_;
+  FileDescriptor socket_ = open_routing_socket(protocol_);
   std::vector<char> buffer_ = std::vector<char>(kBufferSize);
 };
 
@@ -65,5 +71,20 @@ const nlattr* find_attribute(const nlmsghdr* message, std::uint16_t type) {
 
 /// `parent` may be null.
 const nlattr* find_nested_attribute(const nlattr* parent, std::uint16_t type);
+std::vector<const nlattr*> list_nested_attributes(const nlattr* parent);
+
+/// Bytes that `attribute` lacks are zero. It may be null.
+template <typename Value>
+Value read_value(const nlattr* attribute) {
+  Value value{};
+  if (attribute != nullptr) {
+    std::memcpy(&value, mnl_attr_get_payload(attribute),
+                std::min<std::size_t>(sizeof value, mnl_attr_get_payload_len(attribute)));
+  }
+  return value;
+}
+
+/// Returns an empty string if `attribute` is null.
+std::string read_string(const nlattr* attribute);
 
 }  // namespace blocknat

@@ -13,6 +13,7 @@ import threading
 
 import pytest
 
+from attachments import declare_vm, run_ip_commands
 from dev_cluster import wait_until
 
 SERVER_ADDRESS = "198.51.100.1"
@@ -45,15 +46,6 @@ def cluster(shared_cluster):
     threading.Thread(target=server.serve_forever, daemon=True).start()
     yield shared_cluster
     server.shutdown()
-
-
-def declare_vm(cluster, name, address, interface, **fields):
-    vm = {"name": name, "gateway": "shop", "host": "host-0", "address": address, "interface": interface, **fields}
-    cluster.run_cli("apply", "--wait", "-f", "-", input=json.dumps({"vms": [vm]}))
-
-
-def run_ip_commands(cluster, namespace, *commands):
-    cluster.run_in(namespace, "ip", "-batch", "-", input="\n".join(commands))
 
 
 def wait_for_page(cluster, vm_name):

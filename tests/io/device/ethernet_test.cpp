@@ -17,7 +17,7 @@ constexpr MacAddress kGatewayMac = get_gateway_mac_address(kVmAddress);
 
 class EthernetGatewayTest : public testing::Test {
  protected:
-  std::optional<ArpFrame> send_arp_request(Ipv4Address sender, Ipv4Address target) const {
+  std::optional<ArpFrame> send_arp_request(Ipv4Address sender, Ipv4Address target) {
     ArpFrame request{.ethernet = {kBroadcastMac, kVmMac}, .sender_mac_address = kVmMac};
     request.ethernet.type.set(kEtherTypeArp);
     request.kind.set(ArpFrame::kRequest);
@@ -62,6 +62,19 @@ TEST_F(EthernetGatewayTest, LearnsMacAddressOnlyFromPacketsWithTheVmAddress) {
 
   ASSERT_TRUE(send_ipv4_frame(kNeighborMac, kVmAddress, kGatewayMac));
   EXPECT_TRUE(gateway.take_station_change());
+}
+
+TEST_F(EthernetGatewayTest, PinnedGatewayRefusesEveryStationAfterTheFirst) {
+  gateway.pin_vm_mac_address();
+  ASSERT_TRUE(send_ipv4_frame(kNeighborMac, kVmAddress, kGatewayMac));
+
+  EXPECT_FALSE(send_ipv4_frame(kVmMac, kVmAddress, kGatewayMac));
+  EXPECT_FALSE(send_arp_request(kVmAddress, kNextHop));
+  EXPECT_EQ(gateway.get_refused_station(), kVmMac);
+  EXPECT_EQ(gateway.get_refused_frame_count(), 2);
+
+  EXPECT_TRUE(send_ipv4_frame(kNeighborMac, kVmAddress, kGatewayMac));
+  EXPECT_FALSE(gateway.get_refused_station());
 }
 
 }  // namespace

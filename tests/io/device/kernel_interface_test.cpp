@@ -10,6 +10,7 @@
 #include "io/device/ethernet_port.h"
 #include "io/device/interfaces.h"
 #include "io/device/routing_request.h"
+#include "io/device/underlay_links.h"
 
 namespace blocknat {
 namespace {
@@ -54,7 +55,8 @@ class KernelInterfaceTest : public testing::Test {
 
 TEST_F(KernelInterfaceTest, DiscardEmptiesAFullPacketSocket) {
   send_guest_frames(20'000);
-  EXPECT_GT(port->discard_queued(), 0);
+  EXPECT_EQ(port->discard_queued() + port->query_overflow_count(), 20'000);
+  EXPECT_GT(port->query_overflow_count(), 0);
   EXPECT_EQ(port->discard_queued(), 0);
 }
 
@@ -62,6 +64,21 @@ TEST_F(KernelInterfaceTest, DiscardContinuesAfterThePendingErrorOfALinkFlap) {
   send_guest_frames(3);
   ASSERT_TRUE(test_namespace->run_ip_commands("link set host down\nlink set host up\n"));
   EXPECT_EQ(port->discard_queued(), 3);
+}
+
+TEST_F(KernelInterfaceTest, UnderlayAddressOnLoopbackHasTheLowestMtuOfTheUplinks) {
+  constexpr Ipv4Address kAddress(10, 9, 0, 1);
+  ASSERT_TRUE(test_namespace->run_ip_commands(
+      "address add 10.9.0.1/32 dev lo\nlink set host mtu 9000\nlink set guest mtu 4000\n"));
+  EXPECT_EQ(query_underlay_mtu(kAddress), 1500);
+
+  ASSERT_TRUE(test_namespace->run_ip_commands("route add default via 10.7.0.1 dev host onlink\n"));
+  EXPECT_EQ(query_underlay_mtu(kAddress), 9000);
+
+  ASSERT_TRUE(
+      test_namespace->run_ip_commands("route add 10.8.0.0/16 nexthop via 10.7.0.1 dev host onlink "
+                                      "nexthop via 10.7.0.2 dev guest onlink\n"));
+  EXPECT_EQ(query_underlay_mtu(kAddress), 4000);
 }
 
 TEST_F(KernelInterfaceTest, DumpIsRepeatedIfAnInterfaceIsAddedDuringIt) {

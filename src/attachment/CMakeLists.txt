@@ -1,0 +1,1 @@
+blocknat_add_library(attachment DEPENDS blocknat_agent blocknat_device blocknat_fastpath blocknat_io)

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "attachment/interface_watcher.h"
+#include "io/worker_thread.h"
+
+namespace blocknat::fastpath {
+class AgentFastPath;
+}
+
+namespace blocknat::attachment {
+
+struct AttachmentCounters {
+  /// Frames whose offload header contradicts their contents.
+  std::uint64_t malformed_count = 0;
+  /// Packets that the kernel refused to send to a VM.
+  std::uint64_t send_error_count = 0;
+  /// Packets for a VM without an open interface, and frames left in the queue of a closed one.
+  std::uint64_t closed_count = 0;
+  /// Frames that did not fit a socket's receive queue.
+  std::uint64_t overflow_count = 0;
+  /// Frames of a guest other than the VM's, or read in one batch with such frames.
+  std::uint64_t other_guest_count = 0;
+  /// The kernel's counts for the VMs' interfaces, and for the underlay's, with their qdiscs.
+  std::uint64_t vm_interface_drop_count = 0;
+  std::uint64_t underlay_drop_count = 0;
+};
+
+/// Exchanges packets with the attached VMs, as their interfaces appear and disappear. No method
+/// blocks: other threads open, watch and close the interfaces.
+class DeviceManager {
+ public:
+  using Packets = std::span<const std::span<std::uint8_t>>;
+  /// Returns the number of packets that could not be sent.
+  using SendFunction = std::function<std::size_t(std::size_t thread_index, Packets packets)>;
+
+  struct Handlers {
+    std::function<void(VmId, Packets)> on_packets;
+    /// The guest that owned the VM's flows is gone. Packets sent during the call are dropped.
+    std::function<void(VmId)> on_loss;
+    /// Invokes the function with the packets, on any thread, in order for each key.
+    std::function<void(std::uint64_t order_key, Packets, const SendFunction&)> send_packets;
+    /// Returns after send_packets has invoked every function.
+    std::function<void()> finish_sends;
+  };
+
+  DeviceManager(EventLoop& loop, ReconcilerOptions options, Handlers handlers);
+  ~DeviceManager() { handlers_.finish_sends(); }
+
+  /// Attaches every device, now and later, to `fast_path`, which may be null.
+  void set_fast_path(fastpath::AgentFastPath* fast_path);
+
+  /// These four invoke neither on_packets nor on_loss.
+  void attach_device(const proto::Vm& vm);
+  void detach_device(VmId vm_id);
+  void queue_packet(VmId vm_id, std::span<const std::uint8_t> packet);
+  void flush_packets();
+
+  std::size_t discard_queued();
+  /// Returns why the VM's interface carries no packets, or an empty string.
+  std::string get_error(VmId vm_id) const;
+  AttachmentCounters get_counters() const;
+  std::size_t count_devices(PacketPath path) const;
+
+  /// Lists the open interfaces in `state`.
+  void export_devices(proto::HandoverProcess& state) const;
+  /// Makes attach_device duplicate the descriptors in `state` instead of opening interfaces.
+  void import_devices(const proto::HandoverProcess& state);
+
+ private:
+  struct Device {
+    VmId get_id() const { return VmId(request.vm->attachment_id()); }
+
+    VmRequest request;
+    /// Exactly one of these two is set.
+    std::string error = "the interface is being opened";
+    std::shared_ptr<EthernetPort> port;
+    std::optional<ReadWatcher> packet_watcher;
+    std::optional<ReadWatcher> arp_watcher;
+    std::vector<std::span<std::uint8_t>> send_queue;
+    bool is_reporting_loss = false;
+    /// A pinned guest's first packets, until the publication with this number is durable.
+    std::vector<std::vector<std::uint8_t>> held_packets;
+    std::uint64_t awaited_publication = 0;
+  };
+
+  void schedule_publication(Duration delay);
+  void publish_requests();
+  /// Returns a function for any thread, which makes `loop_` call `method` unless this is destroyed.
+  template <typename Argument>
+  std::function<void(Argument)> bind_to_loop(void (DeviceManager::*method)(Argument));
+  void apply_result(ReconcileResult result);
+  void apply_update(Device& device, InterfaceUpdate& update);
+  void watch_port(Device& device, std::shared_ptr<EthernetPort> port);
+  void close_port(Device& device);
+  void close_in_background(std::shared_ptr<EthernetPort> port);
+  void attach_fast_path(const Device& device);
+  void detach_fast_path(const Device& device);
+  void report_loss(Device& device) const;
+  void watch_packets(Device& device);
+  void receive_packets(Device& device);
+  void hold_packets(Device& device, Packets packets);
+  void release_packets(std::uint64_t saved_publication);
+
+  EventLoop& loop_;
+  ReconcilerOptions options_;
+  Handlers handlers_;
+  fastpath::AgentFastPath* fast_path_ = nullptr;
+  boost::unordered_flat_map<VmId, std::unique_ptr<Device>> devices_;
+  std::map<VmId, proto::HandoverDevice> inherited_devices_;
+  PacketArena send_arena_;
+  std::vector<Device*> devices_with_packets_;
+  /// Excludes the counters of the open ports.
+  AttachmentCounters counters_;
+  MonotonicTime publication_time_ = kNoDeadline;
+  Timer publication_timer_{loop_, [this] { publish_requests(); }};
+  std::uint64_t publication_count_ = 0;
+  Timer release_timer_{loop_, [this] { release_packets(UINT64_MAX); }};
+  /// Expires with this object, so that a queued result is ignored.
+  std::shared_ptr<DeviceManager*> self_ = std::make_shared<DeviceManager*>(this);
+  /// Both start with the first device.
+  std::optional<WorkerThread> closing_thread_;
+  std::optional<InterfaceWatcher> watcher_;
+};
+
+}  // namespace blocknat::attachment

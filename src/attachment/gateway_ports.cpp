@@ -1,0 +1,174 @@
+#include "attachment/gateway_ports.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "io/clock.h"
+#include "io/device/interfaces.h"
+#include "io/device/virtual_links.h"
+#include "io/script_runner.h"
+#include "state/resources/validation.h"
+
+namespace blocknat::attachment {
+namespace {
+
+constexpr std::string_view kPortPrefix = "bngw";
+constexpr std::string_view kNatPrefix = "bnat";
+/// A single failure is expected: an interface in the rules can disappear before nft runs.
+constexpr unsigned kMaxFailureCount = 3;
+constexpr Duration kRuleRetryInterval = 1s;
+
+struct PortSettings {
+  /// Returns the port's alias, which is set last, and so marks a complete port with these settings.
+  std::string describe() const {
+    return fmt::format("blocknat gateway: vm_address={} mtu={} vlan={}", to_string(vm_address),
+                       pair.mtu, vlan_id);
+  }
+
+  VethPairOptions pair;
+  Ipv4Address vm_address;
+  /// 0 unless the bridge filters VLANs.
+  std::uint16_t vlan_id = 0;
+};
+
+std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::VmAddresses& vms,
+                                                    const LinkTable& links) {
+  std::map<unsigned, PortSettings> ports;
+  std::optional<std::map<unsigned, std::uint16_t>> vlan_ids;
+  for (const auto& [interface_index, address] : vms) {
+    const Link& link = *links.find_by_index(interface_index);
+    PortSettings& port = ports[interface_index] = {
+        .pair = {.name = fmt::format("{}{}", kPortPrefix, interface_index),
+                 .peer_name = fmt::format("{}{}", kNatPrefix, interface_index),
+                 .mtu = link.mtu,
+                 .bridge_index = link.master_index},
+        .vm_address = address};
+    if (const Link* bridge = links.find_by_index(link.master_index);
+        bridge != nullptr && bridge->filters_vlans) {
+      if (!vlan_ids) {
+        vlan_ids = list_port_vlans().value_or(std::map<unsigned, std::uint16_t>());
+      }
+      port.vlan_id = (*vlan_ids)[interface_index];
+    }
+  }
+  return ports;
+}
+
+std::optional<VethPair> find_complete_port(const PortSettings& settings, const LinkTable& links) {
+  const Link* port = links.find_by_name(settings.pair.name);
+  const Link* peer = links.find_by_name(settings.pair.peer_name);
+  if (port == nullptr || peer == nullptr || !port->is_up || !peer->is_up ||
+      port->master_index != settings.pair.bridge_index || port->alias != settings.describe()) {
+    return std::nullopt;
+  }
+  return VethPair{port->index, peer->index};
+}
+
+Result<VethPair> create_port(const PortSettings& settings) {
+  BLOCKNAT_ASSIGN_OR_RETURN(pair, create_veth_pair(settings.pair));
+  if (settings.pair.bridge_index != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(lock_bridge_port(pair.index));
+  }
+  if (settings.vlan_id != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(set_port_vlan(pair.index, settings.vlan_id));
+  }
+  BLOCKNAT_RETURN_IF_ERROR(set_interface_up(settings.pair.name));
+  BLOCKNAT_RETURN_IF_ERROR(set_interface_up(settings.pair.peer_name));
+  BLOCKNAT_RETURN_IF_ERROR(set_link_alias(pair.index, settings.describe()));
+  return pair;
+}
+
+Result<VethPair> ensure_port(const PortSettings& settings, const Link& vm_link,
+                             const LinkTable& links) {
+  if (vm_link.master_index == 0 && !is_valid_name(vm_link.name)) {
+    return make_error("nft cannot name interface {:?}", vm_link.name);
+  }
+  const std::optional<VethPair> existing = find_complete_port(settings, links);
+  BLOCKNAT_ASSIGN_OR_RETURN(pair, existing ? Result<VethPair>(*existing) : create_port(settings));
+  if (vm_link.master_index != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(
+        add_bridge_entry(pair.index, get_transit_mac_address(pair.index), BridgeEntry::Static));
+  }
+  return pair;
+}
+
+/// Returns the index in a gateway port's name, or 0 for another interface.
+unsigned get_vm_interface_index(const Link& link) {
+  const unsigned index = link.name.starts_with(kPortPrefix)
+                             ? std::strtoul(link.name.c_str() + kPortPrefix.size(), nullptr, 10)
+                             : 0;
+  return link.kind == "veth" && link.name == fmt::format("{}{}", kPortPrefix, index) ? index : 0;
+}
+
+void delete_other_ports(const std::map<unsigned, PortSettings>& ports, const LinkTable& links) {
+  for (const auto& [index, link] : links.get_links()) {
+    const unsigned vm_interface_index = get_vm_interface_index(link);
+    const auto port = ports.find(vm_interface_index);
+    if (vm_interface_index != 0 &&
+        (port == ports.end() || !find_complete_port(port->second, links))) {
+      delete_link(index).or_else([](const Error& error) { spdlog::warn("{}", error.message); });
+    }
+  }
+}
+
+}  // namespace
+
+GatewayPorts::PortIndexes GatewayPorts::reconcile_ports(const VmAddresses& vms,
+                                                        const LinkTable& links,
+                                                        const HostPolicy& policy) {
+  const std::map<unsigned, PortSettings> ports = make_port_settings(vms, links);
+  delete_other_ports(ports, links);
+  PortIndexes indexes;
+  std::vector<GatewayConnection> connections;
+  for (const auto& [interface_index, settings] : ports) {
+    const Link& vm_link = *links.find_by_index(interface_index);
+    const bool is_bridged = vm_link.master_index != 0;
+    indexes[interface_index] = ensure_port(settings, vm_link, links).map([&](VethPair pair) {
+      connections.push_back({vm_link.index, is_bridged ? "" : vm_link.name, pair.index,
+                             settings.pair.name, get_gateway_mac_address(settings.vm_address),
+                             is_bridged});
+      const Link* port = links.find_by_index(pair.index);
+      return port != nullptr && (!is_bridged || port->is_forwarding) ? pair.peer_index : 0;
+    });
+  }
+  apply_rules(connections, policy);
+  for (const GatewayConnection& connection : connections) {
+    if (!connections_ || std::ranges::count(*connections_, connection) == 0) {
+      indexes[connection.vm_interface_index] =
+          has_rule_error() ? tl::make_unexpected(rule_error_) : Result<unsigned>(0);
+    }
+  }
+  return indexes;
+}
+
+void GatewayPorts::apply_rules(std::vector<GatewayConnection> connections,
+                               const HostPolicy& policy) {
+  const GatewayRules rules = format_gateway_rules(connections);
+  if (policy.get_own_chain_count() == rules.chain_count &&
+      (connections.empty() || connections == connections_)) {
+    connections_ = std::move(connections);
+    failure_count_ = 0;
+    return;
+  }
+  if (has_rule_error() && get_monotonic_time() < retry_time_) {
+    return;
+  }
+  if (const Status status = run_script({"nft", "-f"}, rules.script); !status) {
+    ++failure_count_;
+    rule_error_ = {status.error().message.substr(0, status.error().message.find('\n'))};
+    retry_time_ = get_monotonic_time() + kRuleRetryInterval;
+    if (has_rule_error() && policy.get_own_chain_count() == 0) {
+      connections_.reset();
+    }
+    return;
+  }
+  connections_ = std::move(connections);
+  failure_count_ = 0;
+}
+
+bool GatewayPorts::has_rule_error() const {
+  return failure_count_ >= kMaxFailureCount;
+}
+
+}  // namespace blocknat::attachment

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "attachment/guest_record.h"
+#include "io/worker_thread.h"
+
+namespace blocknat::attachment {
+
+/// Keeps the GuestRecords of a host across reboots. Only the constructor waits for the disk.
+class GuestStore {
+ public:
+  GuestStore(EventLoop& loop, std::filesystem::path path);
+
+  /// Returns a new record if the attachment has none.
+  GuestRecord& ensure_record(VmId vm_id, const std::string& vm_name);
+  /// Keeps the newest records of the other VMs too, because an agent can be without its
+  /// configuration for a while.
+  void prune_records(const std::function<bool(VmId)>& is_declared);
+  /// Writes the records if they have changed. `on_saved` runs when they are durable, or have failed
+  /// to be written, which the next call retries.
+  void save_records(std::function<void()> on_saved);
+
+ private:
+  void start_write();
+
+  std::filesystem::path path_;
+  GuestRecords records_;
+  GuestRecords saved_records_;
+  /// The callbacks that wait for the next write to start.
+  std::vector<std::function<void()>> callbacks_;
+  bool has_write_error_ = false;
+  WorkerThread writer_;
+};
+
+}  // namespace blocknat::attachment

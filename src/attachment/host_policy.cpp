@@ -1,0 +1,132 @@
+#include "attachment/host_policy.h"
+
+#include <bpf/bpf.h>
+#include <linux/netfilter.h>
+#include <linux/pkt_sched.h>
+
+#include <algorithm>
+#include <array>
+
+#include "attachment/gateway_rules.h"
+#include "fastpath/program_link.h"
+#include "io/file.h"
+
+namespace blocknat::attachment {
+namespace {
+
+using fastpath::Hook;
+
+/// The kernel truncates a program's name, and tc appends its ID.
+bool is_own_program(std::string_view name) {
+  return name.starts_with("blocknat_") || name.starts_with("forward_outboun");
+}
+
+/// A program that this process may not inspect counts as foreign.
+bool has_foreign_programs(const Link& link, Hook hook) {
+  std::array<std::uint32_t, 64> program_ids{};
+  std::uint32_t program_count = program_ids.size();
+  if (bpf_prog_query(static_cast<int>(link.index), static_cast<bpf_attach_type>(hook), 0, nullptr,
+                     program_ids.data(), &program_count) != 0) {
+    return false;
+  }
+  return std::ranges::any_of(std::span(program_ids).first(program_count), [](std::uint32_t id) {
+    const FileDescriptor program(bpf_prog_get_fd_by_id(id));
+    bpf_prog_info info{};
+    std::uint32_t size = sizeof info;
+    if (!program.is_valid() || bpf_obj_get_info_by_fd(program.get(), &info, &size) != 0) {
+      return errno != ENOENT;
+    }
+    return !is_own_program(info.name);
+  });
+}
+
+bool has_foreign_filters(const Link& link, std::uint32_t direction) {
+  const auto names = list_tc_filters(link.index, direction);
+  return !names || !std::ranges::all_of(*names, is_own_program);
+}
+
+bool is_attached_to(const NetfilterChain& chain, const Link& link) {
+  return std::ranges::any_of(chain.device_names, [&](std::string_view name) {
+    return name.ends_with('*')
+               ? link.name.starts_with(name.substr(0, name.size() - 1))
+               : name == link.name || std::ranges::count(link.alternative_names, name) != 0;
+  });
+}
+
+/// The kernel lists neither these tables nor their changes, and a query would create them.
+bool has_legacy_ebtables() {
+  return std::ranges::any_of(std::array{"/sys/module/ebtable_broute", "/sys/module/ebtable_filter",
+                                        "/sys/module/ebtable_nat"},
+                             [](const char* path) { return access(path, F_OK) == 0; });
+}
+
+}  // namespace
+
+InterfacePolicy merge_policies(const InterfacePolicy& first, const InterfacePolicy& second) {
+  return {first.has_ingress_filters || second.has_ingress_filters,
+          first.has_device_chains || second.has_device_chains,
+          first.has_egress_rules || second.has_egress_rules,
+          first.has_bridge_rules || second.has_bridge_rules};
+}
+
+Result<HostPolicy> HostPolicy::query(const LinkTable& links) {
+  HostPolicy policy(links);
+  BLOCKNAT_ASSIGN_OR_RETURN(disciplines, list_queueing_disciplines());
+  for (const QueueingDiscipline& discipline : disciplines) {
+    policy.disciplines_[discipline.interface_index].push_back(discipline);
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(chains, list_netfilter_chains());
+  for (NetfilterChain& chain : chains) {
+    policy.add_chain(std::move(chain));
+  }
+  policy.has_bridge_chains_ |= has_legacy_ebtables();
+  policy.has_ip_chains_ |= !read_file("/proc/thread-self/net/ip_tables_names").value_or("").empty();
+  policy.bridges_call_iptables_ =
+      read_file("/proc/sys/net/bridge/bridge-nf-call-iptables").value_or("").starts_with('1');
+  policy.has_ifb_device_ = std::ranges::any_of(
+      links.get_links(), [](const auto& entry) { return entry.second.kind == "ifb"; });
+  return policy;
+}
+
+void HostPolicy::add_chain(NetfilterChain chain) {
+  if (chain.table_name == kRuleTableName) {
+    ++own_chain_count_;
+  } else if (!chain.device_names.empty()) {
+    device_chains_.push_back(std::move(chain));
+  } else if (chain.hook != NF_INET_LOCAL_IN && chain.hook != NF_INET_LOCAL_OUT) {
+    // The bridge family numbers its hooks alike. Forwarded frames pass neither of those two.
+    has_bridge_chains_ |= chain.family == NFPROTO_BRIDGE;
+    has_ip_chains_ |= chain.family == NFPROTO_IPV4 || chain.family == NFPROTO_INET;
+  }
+}
+
+InterfacePolicy HostPolicy::query_interface(const Link& link) const {
+  InterfacePolicy policy{.has_ingress_filters = has_foreign_programs(link, Hook::Ingress),
+                         .has_egress_rules = has_foreign_programs(link, Hook::Egress),
+                         .has_bridge_rules = has_bridge_rules(link)};
+  for (const QueueingDiscipline& discipline : get_disciplines(link.index)) {
+    if (discipline.parent == TC_H_INGRESS) {
+      policy.has_ingress_filters |= has_foreign_filters(link, TC_H_MIN_INGRESS);
+      policy.has_egress_rules |=
+          discipline.kind == "clsact" && has_foreign_filters(link, TC_H_MIN_EGRESS);
+    } else {
+      policy.has_egress_rules |= discipline.handle != 0 && discipline.kind != "noqueue";
+    }
+  }
+  policy.has_device_chains = std::ranges::any_of(
+      device_chains_, [&](const NetfilterChain& chain) { return is_attached_to(chain, link); });
+  return policy;
+}
+
+std::span<const QueueingDiscipline> HostPolicy::get_disciplines(unsigned interface_index) const {
+  const auto entry = disciplines_.find(interface_index);
+  return entry == disciplines_.end() ? std::span<const QueueingDiscipline>() : entry->second;
+}
+
+bool HostPolicy::has_bridge_rules(const Link& port) const {
+  const Link* bridge = links_->find_by_index(port.master_index);
+  return bridge != nullptr && (has_bridge_chains_ || (has_ip_chains_ && (bridges_call_iptables_ ||
+                                                                         bridge->calls_iptables)));
+}
+
+}  // namespace blocknat::attachment

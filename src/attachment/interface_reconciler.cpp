@@ -1,0 +1,237 @@
+#include "attachment/interface_reconciler.h"
+
+#include <net/if.h>
+#include <spdlog/spdlog.h>
+
+#include "io/clock.h"
+#include "io/device/underlay_links.h"
+#include "state/resources/vm_interface.h"
+
+namespace blocknat::attachment {
+namespace {
+
+/// Keeps a VM behind the host's rules while a firewall deletes and loads them again.
+constexpr Duration kPolicyRetention = 3s;
+
+bool is_same_outcome(const Result<Binding>& first, const Result<Binding>& second) {
+  return first && second ? *first == *second
+                         : !first && !second && first.error().message == second.error().message;
+}
+
+InterfaceType get_interface_type(const proto::Vm& vm, const Link& link) {
+  if (is_own_tap(vm)) {
+    return InterfaceType::OwnTap;
+  }
+  return link.master_index != 0 ? InterfaceType::BridgePort : InterfaceType::Standalone;
+}
+
+}  // namespace
+
+ReconcileResult InterfaceReconciler::reconcile_interfaces() {
+  ReconcileResult result;
+  const Result<LinkTable> links = LinkTable::query();
+  const Result<HostPolicy> policy = links.and_then(HostPolicy::query);
+  if (policy) {
+    Plan plan;
+    for (auto& [vm_id, state] : vms_) {
+      plan.emplace(vm_id, plan_binding(state, *links, *policy));
+    }
+    reject_shared_interfaces(plan, *links);
+    assign_gateway_ports(plan, *links, *policy);
+    for (auto& [vm_id, binding] : plan) {
+      if (auto update = apply_binding(vms_.at(vm_id), std::move(binding), *links)) {
+        result.updates.push_back(std::move(*update));
+      }
+    }
+    sample_drops(*links, *policy);
+  } else {
+    spdlog::debug("{}", policy.error().message);
+  }
+  result.vm_interface_drop_count = vm_interface_drops_.get_total();
+  result.underlay_drop_count = underlay_drops_.get_total();
+  result.needs_retry = !policy || gateway_ports_.needs_retry();
+  return result;
+}
+
+void InterfaceReconciler::apply_requests(const VmRequests& requests) {
+  std::erase_if(vms_, [&](const auto& entry) {
+    const auto request = requests.find(entry.first);
+    return request == requests.end() || request->second.vm != entry.second.vm;
+  });
+  for (const auto& [vm_id, request] : requests) {
+    const auto [entry, is_new] = vms_.try_emplace(vm_id, VmState{.vm = request.vm});
+    GuestRecord& guest = guests_.ensure_record(vm_id, request.vm->name());
+    if (is_new && request.binding) {
+      entry->second.binding = *request.binding;
+      guest.guest_id = request.binding->guest_id;
+    }
+    // A request can predate the last update.
+    const bool is_current = request.binding && request.binding->guest_id == guest.guest_id;
+    if (request.guest_mac_address != MacAddress{} && (is_current || is_guest_pinned(*request.vm))) {
+      guest.guest_mac_address = request.guest_mac_address;
+    }
+  }
+  guests_.prune_records([this](VmId vm_id) { return vms_.contains(vm_id); });
+}
+
+Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTable& links,
+                                                  const HostPolicy& policy) {
+  const proto::Vm& vm = *state.vm;
+  BLOCKNAT_ASSIGN_OR_RETURN(link, find_vm_link(vm, links));
+  if (link == nullptr) {
+    return Binding{};
+  }
+  if (is_guest_pinned(vm)) {
+    GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
+    BLOCKNAT_RETURN_IF_ERROR(guest.check_interface(*link));
+    guest.record_interface(*link);
+  }
+  const InterfacePolicy current_policy = policy.query_interface(*link);
+  const MonotonicTime current_time = get_monotonic_time();
+  state.policy = merge_policies(state.policy, current_policy);
+  if (state.policy == current_policy || current_time >= state.policy_expiry_time) {
+    state.policy = current_policy;
+    state.policy_expiry_time = current_time + kPolicyRetention;
+  }
+  const InterfaceType type = get_interface_type(vm, *link);
+  Binding binding =
+      make_binding(link->index, type == InterfaceType::BridgePort ? link->master_index : 0);
+  binding.path = select_packet_path(type, state.policy, policy.has_ifb_device());
+  binding.mtu = link->mtu;
+  binding.may_redirect_to_peer = binding.path == PacketPath::Direct && link->has_remote_peer;
+  return binding;
+}
+
+// The control plane compares names only. An alternative name was given to this very interface, so
+// it prevails over a name that may have been reused.
+void InterfaceReconciler::reject_shared_interfaces(Plan& plan, const LinkTable& links) const {
+  std::map<unsigned, const proto::Vm*> owners;
+  for (const bool takes_primary_names : {false, true}) {
+    for (auto& [vm_id, binding] : plan) {
+      const proto::Vm& vm = *vms_.at(vm_id).vm;
+      const Link* link = binding ? links.find_by_index(binding->interface_index) : nullptr;
+      if (link == nullptr ||
+          (link->name == get_interface_key(vm.interface())) != takes_primary_names) {
+        continue;
+      }
+      if (const auto [owner, is_new] = owners.emplace(link->index, &vm); !is_new) {
+        binding = make_error("interface {} is used by vm {:?} under the name {}", vm.interface(),
+                             owner->second->name(), owner->second->interface());
+      }
+    }
+  }
+}
+
+void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& links,
+                                               const HostPolicy& policy) {
+  GatewayPorts::VmAddresses addresses;
+  for (const auto& [vm_id, binding] : plan) {
+    const VmState& state = vms_.at(vm_id);
+    // A VM that leaves its gateway port keeps it until the next pass, when it has its new port.
+    if (binding && (binding->path == PacketPath::GatewayPort ||
+                    (state.binding && state.binding->guest_id == binding->guest_id &&
+                     state.binding->port_index != binding->interface_index))) {
+      addresses[binding->interface_index] = Ipv4Address(state.vm->address());
+    }
+  }
+  const GatewayPorts::PortIndexes ports = gateway_ports_.reconcile_ports(addresses, links, policy);
+  for (auto& [vm_id, binding] : plan) {
+    if (!binding || binding->path != PacketPath::GatewayPort) {
+      continue;
+    }
+    const Result<unsigned>& port_index = ports.at(binding->interface_index);
+    const VmState& state = vms_.at(vm_id);
+    if (port_index.value_or(0) != 0) {
+      binding->port_index = *port_index;
+    } else if (binding->bridge_index == 0) {
+      binding->path = PacketPath::UserSpace;
+    } else if (!port_index) {
+      binding = make_error("cannot apply the host's rules to interface {}: {}",
+                           state.vm->interface(), port_index.error().message);
+    } else if (state.binding && state.binding->guest_id == binding->guest_id) {
+      binding = state.binding;
+    } else {
+      binding = make_error("the gateway port of interface {} does not forward yet",
+                           state.vm->interface());
+    }
+  }
+}
+
+std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state,
+                                                                  Result<Binding> binding,
+                                                                  const LinkTable& links) {
+  const proto::Vm& vm = *state.vm;
+  std::shared_ptr<EthernetPort> port;
+  binding = binding.and_then([&](Binding planned) -> Result<Binding> {
+    BLOCKNAT_RETURN_IF_ERROR(prevent_flooding(vm, planned));
+    if (!state.binding || !state.binding->shares_port(planned)) {
+      BLOCKNAT_ASSIGN_OR_RETURN(opened, open_vm_port(vm, planned, links));
+      port = std::move(opened);
+    }
+    return planned;
+  });
+  if (!port && is_same_outcome(binding, state.binding)) {
+    return std::nullopt;
+  }
+  if (binding) {
+    spdlog::info("vm={} attached to interface={} path={}", vm.name(), vm.interface(),
+                 to_string(binding->path));
+  } else {
+    spdlog::warn("vm={} waits for its interface: {}", vm.name(), binding.error().message);
+  }
+  state.binding = binding;
+  GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
+  const std::uint64_t previous_guest_id =
+      std::exchange(guest.guest_id, binding ? binding->guest_id : 0);
+  const bool has_lost_guest = previous_guest_id != 0 && previous_guest_id != guest.guest_id;
+  if (has_lost_guest && !is_guest_pinned(vm)) {
+    guest.guest_mac_address = {};
+  }
+  return InterfaceUpdate{state.vm, std::move(binding), std::move(port), has_lost_guest};
+}
+
+Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const proto::Vm& vm,
+                                                                        Binding& binding,
+                                                                        const LinkTable& links) {
+  using fastpath::SegmentSizeRecorder;
+  const GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
+  const bool knows_guest = is_guest_pinned(vm) || guest.guest_id == binding.guest_id;
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      port, open_port(vm, binding, knows_guest ? guest.guest_mac_address : MacAddress{}));
+  if (binding.interface_index == 0) {
+    // The new TAP's link notification causes the pass that completes its binding.
+    binding = make_binding(if_nametoindex(get_interface_key(vm.interface()).c_str()), 0);
+  }
+  const Link* link = links.find_by_index(binding.port_index);
+  if (link != nullptr && link->kind == "veth" && SegmentSizeRecorder::is_required()) {
+    if (Status status = provide_segment_sizes(*port, link->index); !status) {
+      spdlog::warn("vm={} cannot use UDP segmentation offload: {}", vm.name(),
+                   status.error().message);
+    }
+  }
+  return std::move(port);
+}
+
+Status InterfaceReconciler::provide_segment_sizes(EthernetPort& port, unsigned interface_index) {
+  using fastpath::SegmentSizeRecorder;
+  if (!segment_size_recorder_) {
+    BLOCKNAT_ASSIGN_OR_RETURN(recorder, SegmentSizeRecorder::start());
+    segment_size_recorder_ = std::make_shared<SegmentSizeRecorder>(std::move(recorder));
+  }
+  port.set_segment_size_lookup(std::bind_front(&SegmentSizeRecorder::find_segment_size,
+                                               segment_size_recorder_, interface_index));
+  return {};
+}
+
+void InterfaceReconciler::sample_drops(const LinkTable& links, const HostPolicy& policy) {
+  std::vector<unsigned> indexes;
+  for (const auto& [vm_id, state] : vms_) {
+    if (state.binding) {
+      indexes.insert(indexes.end(), {state.binding->interface_index, state.binding->port_index});
+    }
+  }
+  vm_interface_drops_.sample_interfaces(indexes, links, policy);
+  underlay_drops_.sample_interfaces(list_underlay_links(underlay_address_, links), links, policy);
+}
+
+}  // namespace blocknat::attachment

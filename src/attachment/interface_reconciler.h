@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "attachment/gateway_ports.h"
+#include "attachment/guest_store.h"
+#include "attachment/interface_drops.h"
+#include "attachment/open_interface.h"
+#include "fastpath/segment_size_recorder.h"
+
+namespace blocknat::attachment {
+
+/// What the packet thread knows of a declared VM.
+struct VmRequest {
+  std::shared_ptr<const proto::Vm> vm;
+  /// The binding of the open port, if there is one.
+  std::optional<Binding> binding;
+  /// The source of the VM's frames on that port, or zero.
+  MacAddress guest_mac_address{};
+};
+
+using VmRequests = std::map<VmId, VmRequest>;
+
+struct InterfaceUpdate {
+  /// The pointer in the VmRequest. It tells two declarations with one ID apart.
+  std::shared_ptr<const proto::Vm> vm;
+  /// After an error, the VM's port must be closed.
+  Result<Binding> binding;
+  /// Replaces the VM's port unless it is null.
+  std::shared_ptr<EthernetPort> port;
+  /// The guest that the VM last had, possibly under a predecessor of this process, is gone.
+  bool has_lost_guest = false;
+};
+
+struct ReconcileResult {
+  std::vector<InterfaceUpdate> updates;
+  /// See InterfaceDropCounter.
+  std::uint64_t vm_interface_drop_count = 0;
+  std::uint64_t underlay_drop_count = 0;
+  /// Whether a transient failure calls for another pass soon.
+  bool needs_retry = false;
+};
+
+/// Binds each declared VM to its guest's interface, on the fastest path that applies the host's
+/// policy. Every method may block.
+class InterfaceReconciler {
+ public:
+  InterfaceReconciler(GuestStore& guests, Ipv4Address underlay_address)
+      : underlay_address_(underlay_address), guests_(guests) {}
+
+  /// Replaces the declared VMs, and records their guests.
+  void apply_requests(const VmRequests& requests);
+  /// Compares all VMs with the kernel's state. The updates must be applied in order.
+  ReconcileResult reconcile_interfaces();
+
+ private:
+  struct VmState {
+    std::shared_ptr<const proto::Vm> vm;
+    /// The last update.
+    Result<Binding> binding = tl::make_unexpected(Error());
+    InterfacePolicy policy;
+    /// Until then, `policy` keeps the rules that have disappeared.
+    MonotonicTime policy_expiry_time;
+  };
+  /// The binding that each VM should have.
+  using Plan = std::map<VmId, Result<Binding>>;
+
+  Result<Binding> plan_binding(VmState& state, const LinkTable& links, const HostPolicy& policy);
+  void reject_shared_interfaces(Plan& plan, const LinkTable& links) const;
+  void assign_gateway_ports(Plan& plan, const LinkTable& links, const HostPolicy& policy);
+  std::optional<InterfaceUpdate> apply_binding(VmState& state, Result<Binding> binding,
+                                               const LinkTable& links);
+  Result<std::shared_ptr<EthernetPort>> open_vm_port(const proto::Vm& vm, Binding& binding,
+                                                     const LinkTable& links);
+  Status provide_segment_sizes(EthernetPort& port, unsigned interface_index);
+  void sample_drops(const LinkTable& links, const HostPolicy& policy);
+
+  Ipv4Address underlay_address_;
+  std::map<VmId, VmState> vms_;
+  GuestStore& guests_;
+  GatewayPorts gateway_ports_;
+  std::shared_ptr<fastpath::SegmentSizeRecorder> segment_size_recorder_;
+  InterfaceDropCounter vm_interface_drops_;
+  InterfaceDropCounter underlay_drops_;
+};
+
+}  // namespace blocknat::attachment

@@ -1,0 +1,80 @@
+#include "attachment/interface_watcher.h"
+
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/rtnetlink.h>
+#include <spdlog/spdlog.h>
+
+#include "io/background_cpus.h"
+#include "io/clock.h"
+#include "io/device/netlink.h"
+
+namespace blocknat::attachment {
+namespace {
+
+/// For what the kernel does not announce: drop counters, tcx programs, the legacy iptables and
+/// ebtables, and the release of a TAP by another process.
+constexpr Duration kPollInterval = 2s;
+constexpr Duration kRetryInterval = 50ms;
+/// Limits the passes, and their use of the RTNL lock, under a stream of notifications.
+constexpr Duration kMinPassGap = 5ms;
+
+}  // namespace
+
+InterfaceWatcher::InterfaceWatcher(const ReconcilerOptions& options,
+                                   std::function<void(ReconcileResult)> on_result)
+    : on_result_(std::move(on_result)), thread_([this, options] {
+        move_to_background_cpus();
+        reconciler_.emplace(guests_.emplace(loop_, options.data_directory / "guests"),
+                            options.underlay_address);
+        subscribe(RTMGRP_LINK | RTMGRP_TC, NETLINK_ROUTE);
+        subscribe(1U << (NFNLGRP_NFTABLES - 1U), NETLINK_NETFILTER);
+        loop_.run();
+      }) {}
+
+InterfaceWatcher::~InterfaceWatcher() {
+  loop_.post([this] { loop_.stop(); });
+}
+
+void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> on_saved) {
+  loop_.post([this, requests = std::move(requests), on_saved = std::move(on_saved)] {
+    reconciler_.value().apply_requests(requests);
+    has_requests_ = true;
+    save_callbacks_.push_back(on_saved);
+    schedule_pass();
+  });
+}
+
+void InterfaceWatcher::subscribe(std::uint32_t groups, int protocol) {
+  Result<FileDescriptor> socket = open_routing_notifications(groups, protocol);
+  if (!socket) {
+    spdlog::warn("{}; changes are found by polling", socket.error().message);
+    return;
+  }
+  const int descriptor = socket->get();
+  Subscription& subscription = subscriptions_.emplace_back();
+  subscription.socket = std::move(*socket);
+  subscription.watcher.emplace(loop_, descriptor, [this, descriptor] {
+    discard_routing_notifications(descriptor);
+    schedule_pass();
+  });
+}
+
+void InterfaceWatcher::schedule_pass() {
+  // A pass without the declared VMs would delete a predecessor's gateway ports.
+  if (has_requests_) {
+    pass_timer_.set_deadline(earliest_pass_time_);
+  }
+}
+
+void InterfaceWatcher::run_pass() {
+  ReconcileResult result = reconciler_.value().reconcile_interfaces();
+  const Duration delay = result.needs_retry ? kRetryInterval : kPollInterval;
+  on_result_(std::move(result));
+  guests_.value().save_records([callbacks = std::exchange(save_callbacks_, {})] {
+    std::ranges::for_each(callbacks, [](const auto& callback) { callback(); });
+  });
+  earliest_pass_time_ = get_monotonic_time() + kMinPassGap;
+  pass_timer_.set_timeout(delay);
+}
+
+}  // namespace blocknat::attachment

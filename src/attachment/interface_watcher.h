@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <optional>
+#include <thread>
+
+#include "attachment/interface_reconciler.h"
+#include "io/event_loop.h"
+
+namespace blocknat::attachment {
+
+struct ReconcilerOptions {
+  std::filesystem::path data_directory;
+  Ipv4Address underlay_address;
+};
+
+/// Runs an InterfaceReconciler on a thread of its own, after each change of the VMs, the interfaces
+/// or the host's rules. Netlink requests wait for the kernel's RTNL lock, which any other change of
+/// an interface holds for tens of milliseconds.
+class InterfaceWatcher {
+ public:
+  /// `on_result` runs on the new thread.
+  InterfaceWatcher(const ReconcilerOptions& options,
+                   std::function<void(ReconcileResult)> on_result);
+  ~InterfaceWatcher();
+
+  /// Replaces the declared VMs. `on_saved` runs on the other thread once their guests are durable.
+  void set_requests(VmRequests requests, std::function<void()> on_saved);
+
+ private:
+  struct Subscription {
+    FileDescriptor socket;
+    std::optional<ReadWatcher> watcher;
+  };
+
+  void subscribe(std::uint32_t groups, int protocol);
+  void schedule_pass();
+  void run_pass();
+
+  std::function<void(ReconcileResult)> on_result_;
+  EventLoop loop_;
+  std::optional<GuestStore> guests_;
+  std::optional<InterfaceReconciler> reconciler_;
+  bool has_requests_ = false;
+  std::vector<std::function<void()>> save_callbacks_;
+  std::list<Subscription> subscriptions_;
+  MonotonicTime earliest_pass_time_;
+  Timer pass_timer_{loop_, [this] { run_pass(); }};
+  std::jthread thread_;
+};
+
+}  // namespace blocknat::attachment

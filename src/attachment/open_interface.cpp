@@ -1,0 +1,143 @@
+#include "attachment/open_interface.h"
+
+#include <linux/if_packet.h>
+#include <sys/socket.h>
+
+#include "attachment/guest_record.h"
+#include "base/hash.h"
+#include "io/device/interfaces.h"
+#include "io/device/virtual_links.h"
+#include "io/file.h"
+#include "state/resources/vm_interface.h"
+
+namespace blocknat::attachment {
+namespace {
+
+DeviceInterface get_interface(const proto::Vm& vm) {
+  return parse_device_interface(vm.interface()).value_or(DeviceInterface{});
+}
+
+EthernetGateway make_gateway(const proto::Vm& vm, const MacAddress& guest_mac_address) {
+  EthernetGateway gateway(Ipv4Address(vm.address()), Ipv4Address(vm.next_hop()));
+  gateway.set_vm_mac_address(guest_mac_address);
+  if (is_guest_pinned(vm)) {
+    gateway.pin_vm_mac_address();
+  }
+  return gateway;
+}
+
+/// A frame on the agent's TAP does not show which bridge port sent it, and the bridge decides which
+/// ports get a reply. The TAP therefore identifies a VM (S5) only if the bridge has no third port.
+Result<const Link*> find_own_tap(const std::string& name, const LinkTable& links) {
+  const Link* link = links.find_by_name(name);
+  if (link != nullptr && link->master_kind == "bridge" &&
+      links.count_ports(link->master_index) > 2) {
+    return make_error(
+        "tap:{} is on a bridge with several other ports, which could receive the VM's replies; "
+        "declare the VM's own bridge port as its interface",
+        name);
+  }
+  return link;
+}
+
+}  // namespace
+
+Binding make_binding(unsigned interface_index, unsigned bridge_index) {
+  static const std::uint64_t boot_hash =
+      hash_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
+  return {.interface_index = interface_index,
+          .bridge_index = bridge_index,
+          .guest_id = combine_hashes(combine_hashes(boot_hash, interface_index), bridge_index),
+          .port_index = interface_index};
+}
+
+bool is_own_tap(const proto::Vm& vm) {
+  return get_interface(vm).creates_tap;
+}
+
+bool is_guest_pinned(const proto::Vm& vm) {
+  return is_reused_name(vm.interface());
+}
+
+Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links) {
+  const auto [name, creates_tap] = get_interface(vm);
+  if (creates_tap) {
+    return find_own_tap(name, links);
+  }
+  const Link* link = links.find_by_name(name);
+  if (link == nullptr) {
+    return make_error("cannot find interface {}: No such device", name);
+  }
+  if (!link->is_ethernet) {
+    return make_error("interface {} is not an Ethernet interface", name);
+  }
+  if (link->master_index != 0 && link->master_kind != "bridge") {
+    return make_error("interface {} is a port of a device of kind '{}', not of a Linux bridge",
+                      name, link->master_kind);
+  }
+  for (const std::string& other_name : link->alternative_names) {
+    if (other_name.starts_with(kGuestNamePrefix) && !name.starts_with(kGuestNamePrefix)) {
+      return make_error("interface {} belongs to the guest that libvirt's hook declares as {:?}",
+                        name, other_name);
+    }
+  }
+  return link;
+}
+
+Status prevent_flooding(const proto::Vm& vm, const Binding& binding) {
+  if (binding.bridge_index == 0) {
+    return {};
+  }
+  return add_bridge_entry(binding.interface_index,
+                          get_gateway_mac_address(Ipv4Address(vm.address())), BridgeEntry::Local);
+}
+
+Result<std::unique_ptr<EthernetPort>> open_port(const proto::Vm& vm, const Binding& binding,
+                                                const MacAddress& guest_mac_address) {
+  const EthernetGateway gateway = make_gateway(vm, guest_mac_address);
+  if (is_own_tap(vm)) {
+    BLOCKNAT_ASSIGN_OR_RETURN(tap, open_tap_device(get_interface(vm).name));
+    return std::make_unique<EthernetPort>(std::move(tap), FileDescriptor(), gateway);
+  }
+  const auto open_socket = [&](std::uint16_t ether_type) {
+    return open_packet_socket(binding.port_index, ether_type, gateway.get_outgoing_header().source);
+  };
+  if (binding.bridge_index != 0 && binding.port_index == binding.interface_index) {
+    // A bridge takes the frames of its ports before sockets of one protocol see them.
+    BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(kEtherTypeAll));
+    return std::make_unique<EthernetPort>(std::move(socket), FileDescriptor(), gateway);
+  }
+  // Sockets of one protocol see only the frames that tc and the ingress chains have passed.
+  BLOCKNAT_ASSIGN_OR_RETURN(packet_socket, open_socket(kEtherTypeIpv4));
+  BLOCKNAT_ASSIGN_OR_RETURN(arp_socket, open_socket(kEtherTypeArp));
+  return std::make_unique<EthernetPort>(std::move(packet_socket), std::move(arp_socket), gateway);
+}
+
+proto::HandoverDevice export_port(const proto::Vm& vm, const Binding& binding, EthernetPort& port) {
+  proto::HandoverDevice state;
+  state.set_vm_id(vm.attachment_id());
+  state.set_packet_descriptor(port.get_descriptor());
+  state.set_arp_descriptor(port.get_arp_descriptor());
+  state.set_interface_index(binding.interface_index);
+  state.set_bridge_index(binding.bridge_index);
+  const MacAddress& mac_address = port.get_gateway().get_outgoing_header().destination;
+  state.set_vm_mac_address(mac_address.data(), mac_address.size());
+  return state;
+}
+
+std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& vm,
+                                                              const proto::HandoverDevice& state) {
+  Binding binding = make_binding(state.interface_index(), state.bridge_index());
+  sockaddr_ll address{};
+  socklen_t size = sizeof address;
+  if (getsockname(state.packet_descriptor(), reinterpret_cast<sockaddr*>(&address), &size) == 0) {
+    binding.port_index = address.sll_ifindex;
+  }
+  MacAddress mac_address{};
+  state.vm_mac_address().copy(reinterpret_cast<char*>(mac_address.data()), mac_address.size());
+  return {binding, std::make_unique<EthernetPort>(duplicate_descriptor(state.packet_descriptor()),
+                                                  duplicate_descriptor(state.arp_descriptor()),
+                                                  make_gateway(vm, mac_address))};
+}
+
+}  // namespace blocknat::attachment

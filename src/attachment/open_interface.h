@@ -1,0 +1,59 @@
+// Finds and opens the Linux interface that a VM declares. Only import_port does not block.
+#pragma once
+
+#include <memory>
+
+#include "attachment/packet_path.h"
+#include "io/device/ethernet_port.h"
+#include "protocol/handover.pb.h"
+#include "protocol/resources.pb.h"
+
+namespace blocknat::attachment {
+
+/// How the NAT is connected to a VM.
+struct Binding {
+  /// Returns whether both can use the same EthernetPort.
+  bool shares_port(const Binding& other) const {
+    return guest_id == other.guest_id && port_index == other.port_index;
+  }
+
+  /// The VM's interface, and its bridge or 0. It is always 0 for a TAP of the agent.
+  unsigned interface_index = 0;
+  unsigned bridge_index = 0;
+  /// A hash of those two and the boot. Flows end when it changes: the guest may be another.
+  std::uint64_t guest_id = 0;
+  /// The interface that the NAT uses: the VM's, or its gateway port.
+  unsigned port_index = 0;
+  PacketPath path = PacketPath::UserSpace;
+  unsigned mtu = 0;
+  bool may_redirect_to_peer = false;
+
+  bool operator==(const Binding&) const = default;
+};
+
+Binding make_binding(unsigned interface_index, unsigned bridge_index);
+
+/// Returns whether the agent creates the VM's interface.
+bool is_own_tap(const proto::Vm& vm);
+/// Returns whether the VM is bound to its first guest, because its interface's name identifies
+/// none.
+bool is_guest_pinned(const proto::Vm& vm);
+
+/// Returns the VM's interface if it is fit for use, or null for a TAP that is yet to be created.
+Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links);
+
+/// Keeps a bridge from flooding the VM's outbound frames to its neighbors, in the port's current
+/// VLANs.
+Status prevent_flooding(const proto::Vm& vm, const Binding& binding);
+
+/// `guest_mac_address` is zero if it is unknown.
+Result<std::unique_ptr<EthernetPort>> open_port(const proto::Vm& vm, const Binding& binding,
+                                                const MacAddress& guest_mac_address);
+
+/// Describes `port` for a handover. Its descriptors must stay open until that has ended.
+proto::HandoverDevice export_port(const proto::Vm& vm, const Binding& binding, EthernetPort& port);
+/// Duplicates the descriptors in `state`.
+std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& vm,
+                                                              const proto::HandoverDevice& state);
+
+}  // namespace blocknat::attachment

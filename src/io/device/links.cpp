@@ -1,0 +1,90 @@
+#include "io/device/links.h"
+
+#include <linux/if_bridge.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <net/if_arp.h>
+
+#include <algorithm>
+
+#include "io/device/routing_request.h"
+
+namespace blocknat {
+namespace {
+
+void parse_link_info(const nlattr* info, Link& link) {
+  link.kind = read_string(find_nested_attribute(info, IFLA_INFO_KIND));
+  link.master_kind = read_string(find_nested_attribute(info, IFLA_INFO_SLAVE_KIND));
+  if (link.master_kind == "bridge") {
+    const nlattr* port = find_nested_attribute(info, IFLA_INFO_SLAVE_DATA);
+    link.is_forwarding = read_value<std::uint8_t>(find_nested_attribute(port, IFLA_BRPORT_STATE)) ==
+                         BR_STATE_FORWARDING;
+  }
+  if (link.kind == "bridge") {
+    const auto read_option = [options = find_nested_attribute(info, IFLA_INFO_DATA)](int type) {
+      return read_value<std::uint8_t>(find_nested_attribute(options, type)) != 0;
+    };
+    link.filters_vlans = read_option(IFLA_BR_VLAN_FILTERING);
+    link.calls_iptables = read_option(IFLA_BR_NF_CALL_IPTABLES);
+  }
+}
+
+Link parse_link(const nlmsghdr* message) {
+  const auto find = [&](std::uint16_t type) { return find_attribute<ifinfomsg>(message, type); };
+  const auto& body = get_body<ifinfomsg>(message);
+  const auto statistics = read_value<rtnl_link_stats64>(find(IFLA_STATS64));
+  Link link{.index = static_cast<unsigned>(body.ifi_index),
+            .name = read_string(find(IFLA_IFNAME)),
+            .alias = read_string(find(IFLA_IFALIAS)),
+            .is_ethernet = body.ifi_type == ARPHRD_ETHER,
+            .is_up = (body.ifi_flags & IFF_UP) != 0,
+            .mac_address = read_value<MacAddress>(find(IFLA_ADDRESS)),
+            .mtu = read_value<std::uint32_t>(find(IFLA_MTU)),
+            .receive_drop_count = statistics.rx_dropped,
+            .transmit_drop_count = statistics.tx_dropped,
+            .master_index = read_value<std::uint32_t>(find(IFLA_MASTER))};
+  for (const nlattr* name : list_nested_attributes(find(IFLA_PROP_LIST))) {
+    link.alternative_names.push_back(read_string(name));
+  }
+  parse_link_info(find(IFLA_LINKINFO), link);
+  link.has_remote_peer = link.kind == "veth" && find(IFLA_LINK_NETNSID) != nullptr;
+  return link;
+}
+
+}  // namespace
+
+Result<LinkTable> LinkTable::query() {
+  LinkTable table;
+  const auto add_link = [&](const nlmsghdr* message) {
+    Link link = parse_link(message);
+    table.indexes_by_name_[link.name] = link.index;
+    for (const std::string& name : link.alternative_names) {
+      table.indexes_by_name_[name] = link.index;
+    }
+    table.links_[link.index] = std::move(link);
+    return true;
+  };
+  if (!RoutingRequest(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}).execute_dump(add_link, [&] {
+        table = {};
+      })) {
+    return make_system_error("cannot list the network interfaces");
+  }
+  return table;
+}
+
+const Link* LinkTable::find_by_name(const std::string& name) const {
+  const auto entry = indexes_by_name_.find(name);
+  return entry == indexes_by_name_.end() ? nullptr : find_by_index(entry->second);
+}
+
+const Link* LinkTable::find_by_index(unsigned index) const {
+  const auto entry = links_.find(index);
+  return entry == links_.end() ? nullptr : &entry->second;
+}
+
+std::size_t LinkTable::count_ports(unsigned master_index) const {
+  return std::ranges::count_if(
+      links_, [&](const auto& entry) { return entry.second.master_index == master_index; });
+}
+
+}  // namespace blocknat

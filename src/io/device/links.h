@@ -1,0 +1,56 @@
+// A snapshot of the network interfaces of the calling thread's network namespace.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "io/device/ethernet.h"
+
+namespace blocknat {
+
+struct Link {
+  unsigned index = 0;
+  std::string name;
+  std::vector<std::string> alternative_names;
+  std::string alias;
+  /// The driver of a virtual device, such as "veth", "tun" or "bridge".
+  std::string kind;
+  bool is_ethernet = false;
+  bool is_up = false;
+  MacAddress mac_address{};
+  unsigned mtu = 0;
+  /// A veth whose peer is in another network namespace.
+  bool has_remote_peer = false;
+  std::uint64_t receive_drop_count = 0;
+  std::uint64_t transmit_drop_count = 0;
+
+  /// 0 without a master.
+  unsigned master_index = 0;
+  std::string master_kind;
+  /// A bridge port in the spanning tree state "forwarding".
+  bool is_forwarding = false;
+
+  /// The bridge options vlan_filtering and nf_call_iptables.
+  bool filters_vlans = false;
+  bool calls_iptables = false;
+};
+
+class LinkTable {
+ public:
+  /// Waits for the kernel's RTNL lock. Fails if interfaces keep changing during the dump.
+  static Result<LinkTable> query();
+
+  /// `name` may be an alternative name. Both return null if there is no such interface.
+  const Link* find_by_name(const std::string& name) const;
+  const Link* find_by_index(unsigned index) const;
+  std::size_t count_ports(unsigned master_index) const;
+  const std::map<unsigned, Link>& get_links() const { return links_; }
+
+ private:
+  std::map<unsigned, Link> links_;
+  std::map<std::string, unsigned> indexes_by_name_;
+};
+
+}  // namespace blocknat

@@ -1,0 +1,101 @@
+#include "io/device/packet_filters.h"
+
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/pkt_cls.h>
+#include <linux/rtnetlink.h>
+
+#include "io/device/routing_request.h"
+#include "packet/byte_order.h"
+
+namespace blocknat {
+namespace {
+
+/// NFTA_DEVICE_PREFIX, which older headers lack.
+constexpr std::uint16_t kDevicePrefixAttribute = 2;
+
+std::uint32_t read_big_endian(const nlattr* attribute) {
+  return convert_byte_order(read_value<std::uint32_t>(attribute));
+}
+
+void add_chain(const nlmsghdr* message, std::vector<NetfilterChain>& chains) {
+  const auto find = [&](std::uint16_t type) { return find_attribute<nfgenmsg>(message, type); };
+  const nlattr* hook = find(NFTA_CHAIN_HOOK);
+  // The use count of a base chain is the number of its rules.
+  if (hook == nullptr || (read_big_endian(find(NFTA_CHAIN_USE)) == 0 &&
+                          read_big_endian(find(NFTA_CHAIN_POLICY)) == NF_ACCEPT)) {
+    return;
+  }
+  NetfilterChain& chain = chains.emplace_back();
+  chain.family = get_body<nfgenmsg>(message).nfgen_family;
+  chain.table_name = read_string(find(NFTA_CHAIN_TABLE));
+  chain.hook = read_big_endian(find_nested_attribute(hook, NFTA_HOOK_HOOKNUM));
+  for (const nlattr* device : list_nested_attributes(find_nested_attribute(hook, NFTA_HOOK_DEVS))) {
+    chain.device_names.push_back(read_string(device) +
+                                 (mnl_attr_get_type(device) == kDevicePrefixAttribute ? "*" : ""));
+  }
+}
+
+}  // namespace
+
+Result<std::vector<QueueingDiscipline>> list_queueing_disciplines() {
+  std::vector<QueueingDiscipline> disciplines;
+  const auto add_discipline = [&](const nlmsghdr* message) {
+    const auto& body = get_body<tcmsg>(message);
+    disciplines.push_back(
+        {.interface_index = static_cast<unsigned>(body.tcm_ifindex),
+         .kind = read_string(find_attribute<tcmsg>(message, TCA_KIND)),
+         .handle = body.tcm_handle,
+         .parent = body.tcm_parent,
+         .drop_count = read_value<tc_stats>(find_attribute<tcmsg>(message, TCA_STATS)).drops});
+    return true;
+  };
+  if (!RoutingRequest(RTM_GETQDISC, NLM_F_DUMP, tcmsg{})
+           .execute_dump(add_discipline, [&] { disciplines.clear(); }) &&
+      errno != EOPNOTSUPP) {
+    return make_system_error("cannot list the queueing disciplines");
+  }
+  return disciplines;
+}
+
+Result<std::vector<std::string>> list_tc_filters(unsigned interface_index,
+                                                 std::uint32_t direction) {
+  std::vector<std::string> names;
+  const auto add_filter = [&](const nlmsghdr* message) {
+    // A message without a handle only introduces the filters of one priority.
+    if (get_body<tcmsg>(message).tcm_handle != 0) {
+      const std::string kind = read_string(find_attribute<tcmsg>(message, TCA_KIND));
+      const nlattr* options = find_attribute<tcmsg>(message, TCA_OPTIONS);
+      names.push_back(kind == "bpf" ? read_string(find_nested_attribute(options, TCA_BPF_NAME))
+                                    : kind);
+    }
+    return true;
+  };
+  RoutingRequest request(RTM_GETTFILTER, NLM_F_DUMP,
+                         tcmsg{.tcm_ifindex = static_cast<int>(interface_index),
+                               .tcm_parent = TC_H_MAKE(TC_H_CLSACT, direction)});
+  if (!request.execute_dump(add_filter, [&] { names.clear(); })) {
+    return make_system_error("cannot list the tc filters of interface_index={}", interface_index);
+  }
+  return names;
+}
+
+Result<std::vector<NetfilterChain>> list_netfilter_chains() {
+  std::vector<NetfilterChain> chains;
+  RoutingRequest request((NFNL_SUBSYS_NFTABLES << 8U) | NFT_MSG_GETCHAIN, NLM_F_DUMP, nfgenmsg{},
+                         NETLINK_NETFILTER);
+  const bool is_complete = request.execute_dump(
+      [&](const nlmsghdr* message) {
+        add_chain(message, chains);
+        return true;
+      },
+      [&] { chains.clear(); });
+  // EBADF: no netfilter socket. EINVAL: no nftables subsystem.
+  if (!is_complete && errno != EBADF && errno != EINVAL && errno != EPERM) {
+    return make_system_error("cannot list the nftables chains");
+  }
+  return chains;
+}
+
+}  // namespace blocknat

@@ -1,0 +1,39 @@
+// Lists what the kernel's traffic control and nftables apply to packets. Every function may block.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace blocknat {
+
+struct QueueingDiscipline {
+  unsigned interface_index = 0;
+  std::string kind;
+  /// 0 for a default that the kernel has attached.
+  std::uint32_t handle = 0;
+  std::uint32_t parent = 0;
+  std::uint32_t drop_count = 0;
+};
+
+Result<std::vector<QueueingDiscipline>> list_queueing_disciplines();
+
+/// Returns the names of the BPF programs, and the kinds of the other tc filters, of an interface's
+/// ingress or clsact qdisc. `direction` is TC_H_MIN_INGRESS or TC_H_MIN_EGRESS.
+Result<std::vector<std::string>> list_tc_filters(unsigned interface_index, std::uint32_t direction);
+
+/// An nftables base chain that has a rule or the policy "drop".
+struct NetfilterChain {
+  /// An NFPROTO_* value.
+  std::uint8_t family = 0;
+  std::string table_name;
+  std::uint32_t hook = 0;
+  /// The interfaces of an ingress or egress hook. A name that ends in '*' is a prefix.
+  std::vector<std::string> device_names;
+};
+
+/// The result is empty if the kernel has no nftables, or this process may not read them.
+Result<std::vector<NetfilterChain>> list_netfilter_chains();
+
+}  // namespace blocknat

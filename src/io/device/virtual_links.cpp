@@ -1,0 +1,152 @@
+#include "io/device/virtual_links.h"
+
+#include <linux/if_bridge.h>
+#include <linux/rtnetlink.h>
+#include <linux/veth.h>
+#include <net/if.h>
+
+#include "io/device/routing_request.h"
+
+namespace blocknat {
+namespace {
+
+constexpr MacAddress kHighestMacAddress{0xfe, 0xff, 0xff, 0xff, 0xff, 0xff};
+
+RoutingRequest make_link_request(std::uint16_t type, unsigned interface_index,
+                                 std::uint8_t family = AF_UNSPEC) {
+  return {type, NLM_F_ACK,
+          ifinfomsg{.ifi_family = family, .ifi_index = static_cast<int>(interface_index)}};
+}
+
+/// Fails harmlessly on a kernel without IPv6.
+void disable_ipv6_addresses(unsigned interface_index) {
+  RoutingRequest request = make_link_request(RTM_SETLINK, interface_index);
+  nlmsghdr* message = request.get_message();
+  nlattr* families = mnl_attr_nest_start(message, IFLA_AF_SPEC);
+  nlattr* ipv6 = mnl_attr_nest_start(message, AF_INET6);
+  mnl_attr_put_u8(message, IFLA_INET6_ADDR_GEN_MODE, IN6_ADDR_GEN_MODE_NONE);
+  mnl_attr_nest_end(message, ipv6);
+  mnl_attr_nest_end(message, families);
+  request.execute();
+}
+
+}  // namespace
+
+Result<VethPair> create_veth_pair(const VethPairOptions& options) {
+  const ifinfomsg body{.ifi_flags = IFF_NOARP, .ifi_change = IFF_NOARP};
+  RoutingRequest request(RTM_NEWLINK, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, body);
+  nlmsghdr* message = request.get_message();
+  const auto describe_end = [&](const std::string& name) {
+    mnl_attr_put_strz(message, IFLA_IFNAME, name.c_str());
+    mnl_attr_put_u32(message, IFLA_MTU, options.mtu);
+    mnl_attr_put(message, IFLA_ADDRESS, kHighestMacAddress.size(), kHighestMacAddress.data());
+  };
+  describe_end(options.name);
+  if (options.bridge_index != 0) {
+    mnl_attr_put_u32(message, IFLA_MASTER, options.bridge_index);
+  }
+  nlattr* info = mnl_attr_nest_start(message, IFLA_LINKINFO);
+  mnl_attr_put_strz(message, IFLA_INFO_KIND, "veth");
+  nlattr* data = mnl_attr_nest_start(message, IFLA_INFO_DATA);
+  nlattr* peer = mnl_attr_nest_start(message, VETH_INFO_PEER);
+  *static_cast<ifinfomsg*>(mnl_nlmsg_put_extra_header(message, sizeof body)) = body;
+  describe_end(options.peer_name);
+  for (nlattr* nest : {peer, data, info}) {
+    mnl_attr_nest_end(message, nest);
+  }
+  if (!request.execute()) {
+    return make_system_error("cannot create veth {}", options.name);
+  }
+  const VethPair pair{if_nametoindex(options.name.c_str()),
+                      if_nametoindex(options.peer_name.c_str())};
+  if (pair.index == 0 || pair.peer_index == 0) {
+    return make_system_error("cannot find veth {}", options.name);
+  }
+  disable_ipv6_addresses(pair.index);
+  disable_ipv6_addresses(pair.peer_index);
+  return pair;
+}
+
+Status delete_link(unsigned interface_index) {
+  if (!make_link_request(RTM_DELLINK, interface_index).execute() && errno != ENODEV) {
+    return make_system_error("cannot delete interface_index={}", interface_index);
+  }
+  return {};
+}
+
+Status set_link_alias(unsigned interface_index, const std::string& alias) {
+  RoutingRequest request = make_link_request(RTM_SETLINK, interface_index);
+  mnl_attr_put_str(request.get_message(), IFLA_IFALIAS, alias.c_str());
+  if (!request.execute()) {
+    return make_system_error("cannot set the alias of interface_index={}", interface_index);
+  }
+  return {};
+}
+
+Status lock_bridge_port(unsigned port_index) {
+  RoutingRequest request = make_link_request(RTM_SETLINK, port_index, AF_BRIDGE);
+  nlmsghdr* message = request.get_message();
+  nlattr* options = mnl_attr_nest_start(message, IFLA_PROTINFO);
+  mnl_attr_put_u8(message, IFLA_BRPORT_LOCKED, 1);
+  for (const auto option :
+       {IFLA_BRPORT_LEARNING, IFLA_BRPORT_UNICAST_FLOOD, IFLA_BRPORT_MCAST_FLOOD}) {
+    mnl_attr_put_u8(message, option, 0);
+  }
+  mnl_attr_nest_end(message, options);
+  if (!request.execute()) {
+    return make_system_error("cannot lock bridge port_index={}", port_index);
+  }
+  return {};
+}
+
+Result<std::map<unsigned, std::uint16_t>> list_port_vlans() {
+  std::map<unsigned, std::uint16_t> vlan_ids;
+  const auto add_port = [&](const nlmsghdr* message) {
+    for (const nlattr* attribute :
+         list_nested_attributes(find_attribute<ifinfomsg>(message, IFLA_AF_SPEC))) {
+      const auto vlan = read_value<bridge_vlan_info>(attribute);
+      if (mnl_attr_get_type(attribute) == IFLA_BRIDGE_VLAN_INFO &&
+          (vlan.flags & BRIDGE_VLAN_INFO_PVID) != 0) {
+        vlan_ids[get_body<ifinfomsg>(message).ifi_index] = vlan.vid;
+      }
+    }
+    return true;
+  };
+  RoutingRequest request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{.ifi_family = AF_BRIDGE});
+  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_BRVLAN_COMPRESSED);
+  if (!request.execute_dump(add_port, [&] { vlan_ids.clear(); })) {
+    return make_system_error("cannot list the VLANs of the bridge ports");
+  }
+  return vlan_ids;
+}
+
+Status set_port_vlan(unsigned port_index, std::uint16_t vlan_id) {
+  RoutingRequest request = make_link_request(RTM_SETLINK, port_index, AF_BRIDGE);
+  nlmsghdr* message = request.get_message();
+  const bridge_vlan_info vlan{BRIDGE_VLAN_INFO_PVID | BRIDGE_VLAN_INFO_UNTAGGED, vlan_id};
+  nlattr* options = mnl_attr_nest_start(message, IFLA_AF_SPEC);
+  mnl_attr_put(message, IFLA_BRIDGE_VLAN_INFO, sizeof vlan, &vlan);
+  mnl_attr_nest_end(message, options);
+  if (!request.execute()) {
+    return make_system_error("cannot add vlan_id={} to port_index={}", vlan_id, port_index);
+  }
+  return {};
+}
+
+Status add_bridge_entry(unsigned port_index, const MacAddress& mac_address, BridgeEntry entry) {
+  const bool is_local = entry == BridgeEntry::Local;
+  RoutingRequest request(
+      RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
+      ndmsg{.ndm_family = AF_BRIDGE,
+            .ndm_ifindex = static_cast<int>(port_index),
+            .ndm_state = static_cast<std::uint16_t>(is_local ? NUD_PERMANENT : NUD_NOARP),
+            .ndm_flags = static_cast<std::uint8_t>(NTF_MASTER | (is_local ? 0 : NTF_STICKY))});
+  mnl_attr_put(request.get_message(), NDA_LLADDR, mac_address.size(), mac_address.data());
+  if (!request.execute()) {
+    return make_system_error("cannot add {} to the bridge of port_index={}",
+                             format_mac_address(mac_address), port_index);
+  }
+  return {};
+}
+
+}  // namespace blocknat

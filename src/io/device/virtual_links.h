@@ -1,0 +1,48 @@
+// Creates veth pairs and configures bridge ports. Every function waits for the kernel's RTNL lock.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/result.h"
+#include "io/device/ethernet.h"
+
+namespace blocknat {
+
+struct VethPairOptions {
+  std::string name;
+  std::string peer_name;
+  unsigned mtu = 1500;
+  /// The bridge of which `name` becomes a port, or 0.
+  unsigned bridge_index = 0;
+};
+
+struct VethPair {
+  unsigned index = 0;
+  unsigned peer_index = 0;
+};
+
+/// Creates a pair that is down, and on which the host answers no ARP and has no IPv6 address. Its
+/// MAC address is the highest one, which a bridge does not adopt.
+Result<VethPair> create_veth_pair(const VethPairOptions& options);
+Status delete_link(unsigned interface_index);
+Status set_link_alias(unsigned interface_index, const std::string& alias);
+
+/// Makes a bridge accept from the port only the source addresses of its static entries, and flood
+/// only broadcasts to it.
+Status lock_bridge_port(unsigned port_index);
+/// Returns the VLAN of each bridge port's untagged frames, by interface index.
+Result<std::map<unsigned, std::uint16_t>> list_port_vlans();
+Status set_port_vlan(unsigned port_index, std::uint16_t vlan_id);
+
+enum class BridgeEntry : std::uint8_t {
+  /// The bridge terminates the frames instead of flooding them.
+  Local,
+  /// The bridge forwards the frames to the port, wherever else it sees the address.
+  Static,
+};
+
+/// Adds an entry in each VLAN that the port has now. The kernel removes them with the port.
+Status add_bridge_entry(unsigned port_index, const MacAddress& mac_address, BridgeEntry entry);
+
+}  // namespace blocknat

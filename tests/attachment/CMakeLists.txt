@@ -1,0 +1,1 @@
+blocknat_add_test(attachment DEPENDS blocknat_attachment)

@@ -1,0 +1,223 @@
+"""The hypervisor's own firewall rules and bandwidth limits apply to NAT traffic, also if they are added later."""
+
+import itertools
+import json
+import socket
+
+import pytest
+
+from attachments import (FAST_PATH_MODES, UdpFlow, declare_vm, get_link, receive_token, run_ip_commands, start_region,
+                         wait_for_guest)
+from dev_cluster import DevCluster, can_create_namespaces, wait_until
+from tcp_pairs import TcpServer, assert_bulk_transfer_is_intact, assert_connected
+
+VM_INDEXES = itertools.count(1)
+TRANSFER_SIZE = 20 << 20
+
+
+def make_nft_command(family, hook, match):
+    return (f"nft 'table {family} guard {{{{ chain filter {{{{ type filter hook {hook} priority 0; "
+            f"{match} drop; }}}}; }}}}'")
+
+
+def make_tc_command(direction, port_offset):
+    """A classic BPF filter that drops the frames with {port} at `port_offset`."""
+    return (f"tc qdisc add dev {{interface}} clsact; tc filter add dev {{interface}} {direction} bpf da "
+            f"bytecode '4,40 0 0 {port_offset},21 0 1 {{port}},6 0 0 2,6 0 0 0'")
+
+
+REQUEST = "iifname {interface} udp dport {port}"
+REPLY = "oifname {interface} udp sport {port}"
+# Each value has the direction in which the command drops UDP to or from the server's {port}.
+INTERFACE_RULES = {
+    "netdev-ingress": ("request", make_nft_command("netdev", "ingress device {interface}", REQUEST)),
+    "netdev-egress": ("reply", make_nft_command("netdev", "egress device {interface}", "udp sport {port}")),
+    "tc-ingress": ("request", make_tc_command("ingress", 36)),
+    "tc-egress": ("reply", make_tc_command("egress", 34)),
+}
+BRIDGE_RULES = {
+    "bridge-prerouting": ("request", make_nft_command("bridge", "prerouting", REQUEST)),
+    "bridge-forward-request": ("request", make_nft_command("bridge", "forward", REQUEST)),
+    "bridge-forward-reply": ("reply", make_nft_command("bridge", "forward", REPLY)),
+    # The next three have the form of libvirt's nwfilter rules.
+    "ebtables-request": ("request", "ebtables -t nat -A PREROUTING -i {interface} -p IPv4 --ip-proto udp "
+                                    "--ip-dport {port} -j DROP"),
+    "ebtables-reply": ("reply", "ebtables -t nat -A POSTROUTING -o {interface} -p IPv4 --ip-proto udp "
+                                "--ip-sport {port} -j DROP"),
+    "iptables-physdev": ("reply", "sysctl -w net.bridge.bridge-nf-call-iptables=1; iptables -A FORWARD -m physdev "
+                                  "--physdev-is-bridged --physdev-out {interface} -p udp --sport {port} -j DROP"),
+}
+
+
+@pytest.fixture(scope="module", params=FAST_PATH_MODES)
+def cluster(request, tmp_path_factory):
+    if not can_create_namespaces():
+        pytest.skip("creating network namespaces requires root")
+    started = start_region(DevCluster(tmp_path_factory.mktemp("dev")), request.param)
+    yield started
+    started.print_logs()
+    started.stop()
+
+
+class Vm:
+    def __init__(self, cluster, bridge=None, address=None, gateway="shop", scheme=""):
+        index = next(VM_INDEXES)
+        self.cluster = cluster
+        self.name = f"vm-{index}"
+        self.interface = f"port{index}"
+        self.address = address or f"10.0.0.{index}"
+        declare_vm(cluster, self.name, self.address, scheme + self.interface, gateway=gateway)
+        wait_until(lambda: get_link(cluster, "host-0", self.interface))
+        if bridge:
+            run_ip_commands(cluster, "host-0", f"link set {self.interface} master {bridge}")
+        wait_for_guest(cluster, self.name)
+
+    def run_on_host(self, script, **values):
+        return self.cluster.run_in("host-0", "sh", "-ec", script.format(interface=self.interface, **values)).stdout
+
+
+@pytest.fixture
+def create_vm(cluster):
+    """Returns Vm's constructor. The test has the bridge br0, and leaves no VM or rule."""
+    vms = []
+
+    def create(*arguments, **options):
+        vms.append(Vm(cluster, *arguments, **options))
+        return vms[-1]
+
+    run_ip_commands(cluster, "host-0", "link add br0 up type bridge")
+    yield create
+    for vm in vms:
+        cluster.run_cli("delete", "--yes", "vms", vm.name)
+    wait_until(lambda: "bngw" not in cluster.run_in("host-0", "ip", "link").stdout, description="no gateway port")
+    cluster.run_in("host-0", "sh", "-c", "nft flush ruleset; ip link delete br0; ip link delete shaper", check=False)
+
+
+def wait_for_path(cluster, path, vm_count=1):
+    wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path=path) == vm_count,
+               description=f"{vm_count} VMs on path={path}")
+
+
+def assert_kernel_forwards(cluster, flow):
+    def read_counts():
+        return [cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction=direction)
+                for direction in ("outbound", "inbound")]
+
+    def is_in_kernel():
+        initial_counts = read_counts()
+        return flow.passes_both() and all(map(float.__gt__, read_counts(), initial_counts))
+
+    if cluster.has_fast_path:
+        wait_until(is_in_kernel)
+
+
+@pytest.mark.parametrize("bridge, direction, command", [
+    *(pytest.param(None, *rule, id=name) for name, rule in INTERFACE_RULES.items()),
+    *(pytest.param("br0", *rule, id=f"port-{name}") for name, rule in (INTERFACE_RULES | BRIDGE_RULES).items())])
+def test_new_rule_stops_its_flow_and_no_other(cluster, create_vm, bridge, direction, command):
+    vm = create_vm(bridge)
+    denied, allowed = UdpFlow.open(cluster, vm.name), UdpFlow.open(cluster, vm.name)
+    public_endpoint = allowed.public_endpoint
+    [pair] = TcpServer(cluster).open_pairs(vm.name)
+    passes = getattr(UdpFlow, f"passes_{direction}")
+
+    vm.run_on_host(command, port=denied.server_port)
+
+    wait_until(lambda: not passes(denied) and allowed.passes_both(), timeout=10, description="the rule to apply")
+    assert_kernel_forwards(cluster, UdpFlow.open(cluster, vm.name))
+    assert_connected(pair)
+    assert not passes(denied)
+    assert allowed.public_endpoint == public_endpoint
+
+
+@pytest.mark.parametrize("bridge", [None, "br0"])
+def test_qdiscs_carry_every_byte_in_both_directions(cluster, create_vm, bridge):
+    vm = create_vm(bridge)
+    [pair] = TcpServer(cluster).open_pairs(vm.name)
+
+    vm.run_on_host("tc qdisc add dev {interface} root tbf rate 2gbit burst 1mb latency 100ms")
+    wait_for_path(cluster, "transmit")
+    vm.run_on_host("ip link add shaper up type ifb;"
+                   "tc qdisc add dev shaper root tbf rate 2gbit burst 1mb latency 100ms;"
+                   "tc qdisc add dev {interface} handle ffff: ingress; tc filter add dev {interface} parent ffff: "
+                   "protocol all u32 match u32 0 0 action mirred egress redirect dev shaper")
+    wait_for_path(cluster, "gateway_port" if bridge else "user_space")
+    assert_bulk_transfer_is_intact(pair)
+
+    for device in vm.interface, "shaper":
+        assert json.loads(vm.run_on_host(f"tc -json -stats qdisc show dev {device} root"))[0]["bytes"] > TRANSFER_SIZE
+
+
+def test_qdisc_of_the_agents_tap_carries_every_request(cluster, create_vm):
+    vm = create_vm(scheme="tap:")
+    [pair] = TcpServer(cluster).open_pairs(vm.name)
+
+    vm.run_on_host("tc qdisc add dev {interface} root tbf rate 2gbit burst 1mb latency 100ms")
+    wait_for_path(cluster, "user_space")
+    assert_bulk_transfer_is_intact(pair)
+
+    assert json.loads(vm.run_on_host("tc -json -stats qdisc show dev {interface} root"))[0]["bytes"] > TRANSFER_SIZE
+
+
+def test_stateful_security_group_sees_both_directions_and_survives_reloads(cluster, create_vm):
+    vm = create_vm("br0")
+    ruleset = ("nft 'flush ruleset; table ip guard {{ chain filter {{ type filter hook forward priority 0; policy drop;"
+               " ct state established accept; tcp flags == syn accept; }}; }}'")
+    vm.run_on_host("sysctl -w net.bridge.bridge-nf-call-iptables=1; " + ruleset)
+    wait_for_path(cluster, "gateway_port")
+    [pair] = TcpServer(cluster).open_pairs(vm.name)
+
+    vm.run_on_host(ruleset)
+    assert_connected(pair)
+    cluster.run_cli("host", "reload", "host-0")
+    assert_bulk_transfer_is_intact(pair)
+    assert not UdpFlow(cluster, cluster.create_socket(vm.name, socket.SOCK_DGRAM)).passes_request()
+
+    vm.run_on_host("nft delete table ip guard")
+    wait_for_path(cluster, "direct")
+    assert_connected(pair)
+    wait_until(lambda: not vm.run_on_host("nft list tables"), description="the agent to delete its table")
+
+
+def test_rules_that_nat_traffic_does_not_pass_keep_the_direct_path(cluster, create_vm):
+    vm = create_vm("br0")
+    vm.run_on_host(make_nft_command("bridge", "input", "iifname {interface}") + ";"
+                   + make_nft_command("netdev", "ingress device br0", "ether type ip") + ";"
+                   "tc qdisc add dev {interface} root noqueue; tc qdisc add dev {interface} ingress")
+
+    create_vm("br0")  # The agent reads all rules before it attaches a VM.
+
+    wait_for_path(cluster, "direct", vm_count=2)
+    assert_kernel_forwards(cluster, UdpFlow.open(cluster, vm.name))
+
+
+@pytest.mark.parametrize("has_agent_rules", [True, False])
+def test_neighbor_with_the_same_addresses_cannot_use_a_gateway_port(cluster, create_vm, has_agent_rules):
+    vm = create_vm("br0")
+    neighbor = create_vm("br0", address=vm.address, gateway="lab")
+    vm.run_on_host(make_nft_command("bridge", "forward", "ether type ip6"))
+    wait_for_path(cluster, "gateway_port", vm_count=2)
+    flow, neighbor_flow = UdpFlow.open(cluster, vm.name), UdpFlow.open(cluster, neighbor.name)
+    assert flow.public_endpoint[0] != neighbor_flow.public_endpoint[0]
+    assert_kernel_forwards(cluster, flow)
+    run_ip_commands(cluster, neighbor.name, f"link set eth0 address {get_link(cluster, vm.name, 'eth0')['address']}")
+    impostor = cluster.create_socket(neighbor.name, socket.SOCK_DGRAM)
+    impostor.bind(flow.client.getsockname())
+    port_index = get_link(cluster, "host-0", f"bngw{get_link(cluster, 'host-0', vm.interface)['ifindex']}")["ifindex"]
+    # The bridge forwards this address to the VM's gateway port.
+    transit_address = (b"\x02\x63" + port_index.to_bytes(4, "big")).hex(":")
+    run_ip_commands(cluster, neighbor.name, f"neigh replace 169.254.1.1 lladdr {transit_address} dev eth0")
+    if not has_agent_rules:
+        cluster.run_cli("dev", "pause", "host-0")
+        vm.run_on_host("nft flush ruleset")
+
+    impostor.sendto(b"forged", flow.server.getsockname())
+    flow.server.sendto(b"private", flow.public_endpoint)
+
+    try:
+        assert not receive_token(impostor, b"private", timeout=0.5)
+    finally:
+        if not has_agent_rules:
+            cluster.run_cli("dev", "resume", "host-0")
+    assert not receive_token(flow.server, b"forged", timeout=0.5)
+    wait_until(flow.passes_both)
