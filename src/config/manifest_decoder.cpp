@@ -10,6 +10,7 @@
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
 #include "state/resources/validation.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat::config {
 namespace {
@@ -155,8 +156,8 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
 }
 
 proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
-  static const Keys kKeys =
-      add_metadata_keys({"gateway", "host", "address", "interface", "next_hop"});
+  static const Keys kKeys = add_metadata_keys(
+      {"gateway", "host", "address", "additional_prefixes", "interface", "next_hop"});
   node.check_keys(kKeys);
   proto::Vm vm;
   decode_metadata(node, implied_name, vm);
@@ -168,6 +169,11 @@ proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
   if (const ConfigNode* next_hop = node.find("next_hop")) {
     vm.set_next_hop(decode_address(*next_hop));
   }
+  std::vector<Ipv4Prefix> prefixes;
+  for (const ConfigNode& item : get_optional_items(node, "additional_prefixes")) {
+    prefixes.push_back(get_value_or_throw(item, parse_ipv4_prefix(item.as_string())));
+  }
+  set_additional_prefixes(vm, prefixes);
   check_resource(node, vm);
   return vm;
 }

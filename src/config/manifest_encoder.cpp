@@ -6,6 +6,7 @@
 #include "config/manifest.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat::config {
 namespace {
@@ -88,6 +89,12 @@ json::object encode_resource(const proto::Vm& vm) {
   object["gateway"] = vm.gateway();
   object["host"] = vm.host();
   object["address"] = to_string(Ipv4Address(vm.address()));
+  if (!vm.additional_prefixes().empty()) {
+    json::array& prefixes = object["additional_prefixes"].emplace_array();
+    for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {
+      prefixes.emplace_back(to_string(from_proto(prefix)));
+    }
+  }
   object["interface"] = vm.interface();
   if (vm.next_hop() != 0) {
     object["next_hop"] = to_string(Ipv4Address(vm.next_hop()));

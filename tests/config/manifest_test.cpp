@@ -47,6 +47,25 @@ TEST(ManifestTest, ExpandsAddressPrefixes) {
   }
 }
 
+TEST(ManifestTest, ValidatesAdditionalPrefixes) {
+  const auto make_vm = [](const std::string& prefixes) {
+    return "{kind: vm, name: a, gateway: b, host: c, address: 10.0.0.5, additional_prefixes: [" +
+           prefixes + "]}";
+  };
+  EXPECT_THAT(boost::json::serialize(
+                  encode_manifest(parse_valid_manifest(make_vm("10.0.0.6, 10.8.0.0/24")))),
+              HasSubstr(R"("additional_prefixes":["10.0.0.6/32","10.8.0.0/24"])"));
+  EXPECT_THAT(get_error(make_vm("10.8.0.1/24")), HasSubstr("has host bits set"));
+  EXPECT_THAT(get_error(make_vm("0.0.0.0/0")), HasSubstr("length from 8 to 32"));
+  EXPECT_THAT(get_error(make_vm("127.0.0.0/8")), HasSubstr("loopback"));
+  EXPECT_THAT(get_error(make_vm("10.8.3.4, 10.8.0.0/16")), HasSubstr("10.8.3.4/32 overlaps"));
+  std::string prefixes = "10.1.0.0";
+  for (int index = 1; index <= 16; ++index) {
+    prefixes += ", 10.1.0." + std::to_string(index);
+  }
+  EXPECT_THAT(get_error(make_vm(prefixes)), HasSubstr("17 prefixes exceed the limit of 16"));
+}
+
 TEST(ManifestTest, RoundTripsThroughJson) {
   const auto request = parse_valid_manifest(
       std::string(kSampleRegion) +

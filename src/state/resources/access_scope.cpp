@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "state/resources/defaults.h"
 #include "state/resources/table_overlay.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
 namespace {
@@ -152,6 +153,7 @@ class TenantRequestChecker {
     vm.clear_generation();
     vm.clear_attachment_id();
     vm.clear_suspended();
+    set_additional_prefixes(vm, list_additional_prefixes(vm));
     vm.set_next_hop(vm.next_hop() == 0 ? kDefaultNextHop.get_value() : vm.next_hop());
     return vm;
   }

@@ -13,6 +13,7 @@
 #include "state/resources/table_overlay.h"
 #include "state/resources/underlay.h"
 #include "state/resources/vm_interface.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
 namespace planning {
@@ -151,6 +152,7 @@ class Planner {
     if (vm.next_hop() == 0) {
       vm.set_next_hop(kDefaultNextHop.get_value());
     }
+    set_additional_prefixes(vm, list_additional_prefixes(vm));
     const bool is_same_attachment =
         current != nullptr && current->gateway_uid() == vm.gateway_uid() &&
         current->host_uid() == vm.host_uid() && current->address() == vm.address() &&

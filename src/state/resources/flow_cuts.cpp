@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
 namespace {
@@ -109,7 +110,9 @@ FlowCuts find_flow_cuts(const ResourceSet& resources, const proto::ResourceChang
     if (is_vm_change(change)) {
       const proto::Vm* vm = resources.get_vms().find_by_uid(
           change.has_vm() ? change.vm().uid() : change.deletion().uid());
-      if (vm != nullptr && vm->attachment_id() != change.vm().attachment_id()) {
+      // All flows of the VM are an upper bound for those of a removed prefix.
+      if (vm != nullptr && (vm->attachment_id() != change.vm().attachment_id() ||
+                            removes_prefix(*vm, change.vm()))) {
         cuts.ended_attachments.push_back({vm->attachment_id(), vm->host_uid()});
       }
     } else if (change.has_gateway() || change.deletion().kind() == proto::RESOURCE_KIND_GATEWAY) {

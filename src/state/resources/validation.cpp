@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/vm_interface.h"
+#include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
 namespace {
@@ -89,6 +90,29 @@ Status validate_port_limits(const proto::Gateway& gateway) {
   return {};
 }
 
+Status validate_prefixes(const proto::Vm& vm) {
+  constexpr std::string_view kField = "additional_prefixes";
+  constexpr std::uint32_t kMinLength = 8;
+  if (vm.additional_prefixes_size() > kMaxAdditionalPrefixes) {
+    return make_error("{}: {} prefixes exceed the limit of {}", kField,
+                      vm.additional_prefixes_size(), kMaxAdditionalPrefixes);
+  }
+  std::optional<Ipv4Prefix> previous;
+  for (const Ipv4Prefix prefix : list_additional_prefixes(vm)) {
+    if (prefix.length < kMinLength || prefix.length > 32 ||
+        prefix.address.get_value() % prefix.count_addresses() != 0) {
+      return make_error("{}: {} is not a network with a length from {} to 32", kField,
+                        to_string(prefix), kMinLength);
+    }
+    BLOCKNAT_RETURN_IF_ERROR(validate_routable(kField, prefix.address.get_value()));
+    if (previous && previous->contains(prefix.address)) {
+      return make_error("{}: {} overlaps {}", kField, to_string(prefix), to_string(*previous));
+    }
+    previous = prefix;
+  }
+  return {};
+}
+
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
@@ -143,6 +167,7 @@ Status validate_resource(const proto::Vm& vm) {
                         to_string(Ipv4Address(vm.address())));
     }
   }
+  BLOCKNAT_RETURN_IF_ERROR(validate_prefixes(vm));
   return validate_routable("address", vm.address());
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/address.h"
 #include "state/resources/apply_planner.h"
 #include "tests/support/manifests.h"
 
@@ -74,6 +75,25 @@ TEST_F(FlowCutsTest, LeaderRejectsTheDeletionOfABorderThatHasBecomeTheLast) {
   EXPECT_TRUE(is_preview_stale(make_border_deletion("border-1")));
   follower = leader;
   EXPECT_FALSE(is_preview_stale(make_border_deletion("border-1")));
+}
+
+TEST_F(FlowCutsTest, OnlyARemovedPrefixCutsFlowsAndTheAttachmentStays) {
+  const proto::Vm original = *leader.get_vms().find_by_name("vm-0");
+  const auto cuts_flows = [&](const char* prefixes) {
+    const auto request = parse_valid_manifest(fmt::format(
+        "{{kind: vm, name: vm-0, gateway: shop, host: host-0, address: {}, interface: {}, "
+        "additional_prefixes: [{}]}}",
+        to_string(Ipv4Address(original.address())), original.interface(), prefixes));
+    const FlowCuts cuts = find_flow_cuts(leader, plan_apply(leader, request).value());
+    commit_on_leader(request);
+    return !cuts.empty();
+  };
+  EXPECT_FALSE(cuts_flows("10.8.0.0/24, 10.0.0.9"));
+  EXPECT_FALSE(cuts_flows("10.0.0.9, 10.8.0.0/24"));
+  EXPECT_EQ(leader.get_vms().find_by_name("vm-0")->generation(), original.generation() + 1);
+  EXPECT_FALSE(cuts_flows("10.0.0.9, 10.8.0.0/16"));
+  EXPECT_TRUE(cuts_flows("10.0.0.9, 10.8.0.0/17"));
+  EXPECT_EQ(leader.get_vms().find_by_name("vm-0")->attachment_id(), original.attachment_id());
 }
 
 TEST_F(FlowCutsTest, ChangeThatCutsNothingNeedsNoCurrentPreview) {
