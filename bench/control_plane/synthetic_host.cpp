@@ -32,21 +32,19 @@ SyntheticHost::SyntheticHost(EventLoop& loop, const TlsContext& tls,
                }})) {}
 
 void SyntheticHost::replace_leases(Random& random, MonotonicTime scheduled_time) {
-  if (gateways_.empty()) {
+  if (vms_.empty()) {
     return;
   }
-  GatewayLeases& gateway =
-      std::next(gateways_.begin(), random.draw_below(gateways_.size()))->second;
-  for (std::size_t count = 0; count < workload_.blocks_per_request && !gateway.leases.empty();
-       ++count) {
-    const proto::Lease& lease = gateway.leases.front();
+  VmLeases& vm = std::next(vms_.begin(), random.draw_below(vms_.size()))->second;
+  for (std::size_t count = 0; count < workload_.blocks_per_request && !vm.leases.empty(); ++count) {
+    const proto::Lease& lease = vm.leases.front();
     proto::ReleasedLease& released = released_leases_[lease.lease_id()];
     released.set_lease_id(lease.lease_id());
     released.set_address(lease.address());
     released.set_first_port(lease.first_port());
     get_held_flag(lease) = false;
-    gateway.leases.pop_front();
-    gateway.request_times.push_back(scheduled_time);
+    vm.leases.pop_front();
+    vm.request_times.push_back(scheduled_time);
   }
   if (synchronization_time_ != kNoDeadline) {
     report_timer_.set_deadline(earliest_report_time_);
@@ -66,7 +64,7 @@ void SyntheticHost::force_resync() {
 }
 
 bool SyntheticHost::has_all_leases() const {
-  return !gateways_.empty() && std::ranges::all_of(gateways_, [](const auto& entry) {
+  return !vms_.empty() && std::ranges::all_of(vms_, [](const auto& entry) {
     return entry.second.leases.size() >= entry.second.target_count;
   });
 }
@@ -84,12 +82,13 @@ void SyntheticHost::send_report() {
     report.set_expected_incarnation(view_.get_incarnation());
   }
   view_.fill_report(report);
-  for (const auto& [gateway_id, gateway] : gateways_) {
-    if (gateway.leases.size() < gateway.target_count) {
+  for (const auto& [vm_id, vm] : vms_) {
+    if (vm.leases.size() < vm.target_count) {
       proto::BlockDemand& demand = *report.add_demands();
-      demand.set_gateway_id(gateway_id);
-      demand.set_desired_blocks(gateway.target_count);
-      demand.set_required_blocks(gateway.target_count);
+      demand.set_gateway_id(vm.gateway_id);
+      demand.set_vm_id(vm_id);
+      demand.set_desired_blocks(vm.target_count);
+      demand.set_required_blocks(vm.target_count);
       demand.set_urgent(workload_.is_urgent);
     }
   }
@@ -149,10 +148,13 @@ void SyntheticHost::record_answer(MonotonicTime current_time) {
 }
 
 void SyntheticHost::assign_targets() {
-  const auto& gateways = view_.get_config().gateways();
+  const auto& vms = view_.get_config().vms();
   const std::size_t lease_count = (workload_.lease_count - 1) / workload_.host_count + 1;
   for (std::size_t index = 0; index < lease_count; ++index) {
-    ++gateways_[gateways[index % gateways.size()].gateway().uid()].target_count;
+    const proto::Vm& declaration = vms[index % vms.size()];
+    VmLeases& vm = vms_[declaration.attachment_id()];
+    vm.gateway_id = declaration.gateway_uid();
+    ++vm.target_count;
   }
 }
 
@@ -161,16 +163,15 @@ void SyntheticHost::accept_lease(const proto::Lease& lease, MonotonicTime curren
     return;
   }
   last_lease_id_ = lease.lease_id();
-  GatewayLeases& gateway = gateways_[lease.gateway_id()];
-  gateway.leases.push_back(lease);
+  VmLeases& vm = vms_.at(lease.vm_ids(0));
+  vm.leases.push_back(lease);
   ++counters_.grant_count;
   BLOCKNAT_CHECK(!get_held_flag(lease).exchange(true), "lease {} covers a block that is held",
                  lease.lease_id());
   counters_.first_grant_time = std::min(counters_.first_grant_time, current_time);
-  if (!gateway.request_times.empty()) {
-    counters_.grant_latency.record_value(
-        to_microseconds(current_time - gateway.request_times.front()));
-    gateway.request_times.pop_front();
+  if (!vm.request_times.empty()) {
+    counters_.grant_latency.record_value(to_microseconds(current_time - vm.request_times.front()));
+    vm.request_times.pop_front();
   }
 }
 

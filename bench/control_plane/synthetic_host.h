@@ -38,7 +38,7 @@ class SyntheticHost {
   SyntheticHost(EventLoop& loop, const TlsContext& tls, SessionClient::Options session_options,
                 const Workload& workload, HeldBlockFlags& held_blocks, LoadCounters& counters);
 
-  /// Releases `blocks_per_request` leases of one gateway and requests as many.
+  /// Releases `blocks_per_request` leases of one VM and requests as many.
   void replace_leases(Random& random, MonotonicTime scheduled_time);
   /// Makes the next session transfer the full state.
   void discard_view();
@@ -50,7 +50,8 @@ class SyntheticHost {
   bool has_all_leases() const;
 
  private:
-  struct GatewayLeases {
+  struct VmLeases {
+    std::uint32_t gateway_id = 0;
     std::size_t target_count = 0;
     std::deque<proto::Lease> leases;
     std::deque<MonotonicTime> request_times;
@@ -71,7 +72,7 @@ class SyntheticHost {
   std::uint64_t report_sequence_ = 0;
   std::uint64_t incarnation_ = 0;
   std::uint64_t last_lease_id_ = 0;
-  std::map<std::uint32_t, GatewayLeases> gateways_;
+  std::map<std::uint64_t, VmLeases> vms_;
   std::map<std::uint64_t, proto::ReleasedLease> released_leases_;
   MonotonicTime synchronization_time_ = kNoDeadline;
   MonotonicTime earliest_report_time_;
