@@ -447,7 +447,7 @@ paths:
         - name: sort
           in: query
           description: Order of the VMs.
-          schema: {enum: [ports, refused], default: ports}
+          schema: {enum: [ports, refused, bytes], default: ports}
       responses:
         '200':
           description: OK
@@ -853,6 +853,7 @@ components:
         gateway: {$ref: '#/components/schemas/Name'}
         host: {$ref: '#/components/schemas/Name'}
         address: {$ref: '#/components/schemas/Address'}
+        additional_prefixes: {type: array, maxItems: 16, items: {type: string}, examples: [[10.0.0.6, 10.8.0.0/24]]}
         interface: {type: string}
         next_hop: {$ref: '#/components/schemas/Address', default: 169.254.1.1}
         status: {$ref: '#/components/schemas/VmUsage', readOnly: true}
@@ -920,6 +921,7 @@ components:
                   established: {type: boolean}
                   bfd_up: {type: boolean}
         drain_requested: {type: boolean}
+        version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
         lag: {$ref: '#/components/schemas/Duration'}
         last_report_age: {type: [string, 'null']}
         applied_sequence: {type: integer}
@@ -938,6 +940,7 @@ components:
         vms: {type: integer}
         leases: {type: integer}
         revoked_leases: {type: integer}
+        version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
     GatewayStatus:
       type: object
       required: [vms, hosts, floor_ports_per_vm, oversubscribed, blocks, addresses]
@@ -946,6 +949,15 @@ components:
         hosts: {type: integer}
         floor_ports_per_vm: {type: integer}
         oversubscribed: {type: boolean}
+        traffic:
+          type: object
+          description: The sums of these counters over the gateway's current VMs.
+          properties:
+            created_flows: {type: integer}
+            outbound_bytes: {type: integer}
+            inbound_bytes: {type: integer}
+            outbound_packets: {type: integer}
+            inbound_packets: {type: integer}
         blocks:
           type: object
           required: [total, leased, free, revoked, floors]
@@ -972,6 +984,10 @@ components:
         live_flows: {type: integer}
         held_tuples: {type: integer}
         created_flows: {type: integer}
+        outbound_bytes: {type: integer}
+        inbound_bytes: {type: integer}
+        outbound_packets: {type: integer}
+        inbound_packets: {type: integer}
         refused: {type: integer}
         refusals: {type: object, additionalProperties: {type: integer}}
         attachment_id: {type: integer}
@@ -990,6 +1006,10 @@ components:
         state: {enum: [leased, fencing, quarantined]}
         gateway: {type: [string, 'null']}
         host: {type: [string, 'null']}
+        vms:
+          type: array
+          items: {type: [string, 'null']}
+          description: The owner of the block, or of each slice; null if it is gone. Empty if a 0.1.0 agent shares the block.
     BorderList:
       type: object
       required: [borders]
@@ -1087,6 +1107,7 @@ components:
                 properties:
                   name: {type: string}
                   connected: {type: boolean}
+                  version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
                   committed_sequence: {type: integer}
                   durable_sequence: {type: integer}
         borders:
@@ -1106,6 +1127,15 @@ components:
         gateways: {type: integer}
         vms: {type: integer}
         blocks: {$ref: '#/components/schemas/BlockCounts'}
+        pending_features:
+          type: array
+          description: The features that an upgrade has not enabled yet.
+          items:
+            type: object
+            required: [name, waiting_for]
+            properties:
+              name: {type: string}
+              waiting_for: {type: [string, 'null'], examples: [border border-2]}
         alerts:
           type: array
           items:
@@ -1205,6 +1235,7 @@ components:
         tenant: {type: string}
         gateway: {type: string}
         host: {type: string}
+        shared: {type: boolean, description: 'A 0.1.0 agent shared the block. Otherwise there is at most one candidate.'}
         candidate_vms:
           type: array
           items:

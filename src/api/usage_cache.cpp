@@ -57,10 +57,13 @@ void UsageCache::refresh_host(std::uint32_t host_uid, HostEntry& host) {
   // The first report is the baseline: its refusals may be arbitrarily old.
   const auto& previous_vms = host.statistics_hash == 0 ? vms : host.vms;
   const ResourceSet& resources = control_plane_.get_state().get_resources();
+  decltype(host.vm_traffic) vm_traffic;
   for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host_uid)) {
     const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
     add_refusals(vm.gateway_uid(), find_usage(previous_vms, vm), find_usage(vms, vm));
+    vm_traffic[vm.attachment_id()] = add_traffic(host, vm, find_usage(vms, vm));
   }
+  host.vm_traffic = std::move(vm_traffic);
   host.vms = std::move(vms);
   host.statistics_hash = statistics_hash;
 }
@@ -79,14 +82,35 @@ void UsageCache::add_refusals(std::uint32_t gateway_uid, const proto::VmUsage& p
   }
 }
 
+TrafficTotals UsageCache::add_traffic(const HostEntry& host, const proto::Vm& vm,
+                                      const proto::VmUsage& current) {
+  const auto entry = host.vm_traffic.find(vm.attachment_id());
+  TrafficTotals values = entry == host.vm_traffic.end() ? TrafficTotals{} : entry->second;
+  if (current.vm_id() == 0) {
+    return values;
+  }
+  TrafficTotals& totals = traffic_by_gateway_[vm.gateway_uid()];
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    const std::uint64_t value = (current.*kTrafficCounters[index].get_value)();
+    // The first report is the baseline, and a lower value means that the host rebooted.
+    if (host.statistics_hash != 0) {
+      totals[index] += value - (value < values[index] ? 0 : values[index]);
+    }
+    values[index] = value;
+  }
+  return values;
+}
+
 void UsageCache::erase_deleted_resources() {
   const ResourceSet& resources = control_plane_.get_state().get_resources();
   std::erase_if(hosts_, [&](const auto& entry) {
     return resources.get_hosts().find_by_uid(entry.first) == nullptr;
   });
-  std::erase_if(refusals_by_gateway_, [&](const auto& entry) {
+  const auto is_deleted_gateway = [&](const auto& entry) {
     return resources.get_gateways().find_by_uid(entry.first) == nullptr;
-  });
+  };
+  std::erase_if(refusals_by_gateway_, is_deleted_gateway);
+  std::erase_if(traffic_by_gateway_, is_deleted_gateway);
 }
 
 }  // namespace blocknat::api

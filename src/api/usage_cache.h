@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <unordered_map>
 
@@ -12,6 +13,24 @@ std::uint64_t count_refusals(const proto::VmUsage& usage);
 
 /// Returns the VM's live flows plus held tuples.
 std::uint64_t count_ports(const proto::VmUsage& usage);
+
+/// A counter of VmUsage that is also summed per gateway.
+struct TrafficCounter {
+  const char* name;
+  const char* description;
+  std::uint64_t (proto::VmUsage::*get_value)() const;
+};
+
+inline constexpr std::array<TrafficCounter, 5> kTrafficCounters{{
+    {"created_flows", "Connections opened", &proto::VmUsage::created_flows},
+    {"outbound_bytes", "IP bytes sent", &proto::VmUsage::outbound_bytes},
+    {"inbound_bytes", "IP bytes received", &proto::VmUsage::inbound_bytes},
+    {"outbound_packets", "Packets sent", &proto::VmUsage::outbound_packets},
+    {"inbound_packets", "Packets received", &proto::VmUsage::inbound_packets},
+}};
+
+/// The values of kTrafficCounters.
+using TrafficTotals = std::array<std::uint64_t, kTrafficCounters.size()>;
 
 /// The per-VM counters that agents report every few seconds, decoded on demand.
 class UsageCache {
@@ -30,21 +49,32 @@ class UsageCache {
     return refusals_by_gateway_[gateway_uid];
   }
 
+  /// Returns the traffic seen by get_vm_usage. It does not decrease when a VM is deleted.
+  const TrafficTotals& get_gateway_traffic(std::uint32_t gateway_uid) {
+    return traffic_by_gateway_[gateway_uid];
+  }
+
  private:
   struct HostEntry {
     MonotonicTime refresh_time = MonotonicTime::min();
     std::uint64_t statistics_hash = 0;
     std::unordered_map<std::uint64_t, proto::VmUsage> vms;
+    /// The last values of each VM, also of one that the last report had no space for.
+    std::unordered_map<std::uint64_t, TrafficTotals> vm_traffic;
   };
 
   void refresh_host(std::uint32_t host_uid, HostEntry& host);
   void add_refusals(std::uint32_t gateway_uid, const proto::VmUsage& previous,
                     const proto::VmUsage& current);
+  /// Returns the VM's new values.
+  TrafficTotals add_traffic(const HostEntry& host, const proto::Vm& vm,
+                            const proto::VmUsage& current);
   void erase_deleted_resources();
 
   controller::ControlPlane& control_plane_;
   std::unordered_map<std::uint32_t, HostEntry> hosts_;
   std::unordered_map<std::uint32_t, RefusalTotals> refusals_by_gateway_;
+  std::unordered_map<std::uint32_t, TrafficTotals> traffic_by_gateway_;
   MonotonicTime cleanup_time_;
 };
 

@@ -28,14 +28,16 @@ const std::vector<Column>& get_columns(const std::string& collection) {
         {"IN_SYNC", "/status/in_sync"},
         {"CONDITION", "/status/condition"},
         {"DETECTION_TIME", "/status/detection_time"},
-        {"LAG", "/status/lag"}}},
+        {"LAG", "/status/lag"},
+        {"VERSION", "/status/version"}}},
       {"hosts",
        {{"NAME", "/name"},
         {"UNDERLAY", "/underlay"},
         {"STATE", "/status/state"},
         {"IN_SYNC", "/status/in_sync"},
         {"VMS", "/status/vms"},
-        {"LEASES", "/status/leases"}}},
+        {"LEASES", "/status/leases"},
+        {"VERSION", "/status/version"}}},
       {"gateways",
        {{"NAME", "/name"},
         {"TENANT", "/tenant"},
@@ -59,7 +61,8 @@ const std::vector<Column>& get_columns(const std::string& collection) {
         {"LAST_PORT", "/last_port"},
         {"STATE", "/state"},
         {"GATEWAY", "/gateway"},
-        {"HOST", "/host"}}},
+        {"HOST", "/host"},
+        {"VMS", "/vms"}}},
   };
   return kColumns.at(collection);
 }

@@ -39,6 +39,24 @@ std::string describe_disconnected_hosts(const json::value& status) {
   return fmt::format(" (disconnected: {}{})", names, is_truncated ? ", ..." : "");
 }
 
+void print_versions(const json::value& status) {
+  // A 0.1.0 controller reports neither.
+  const json::value* features = status.as_object().if_contains("pending_features");
+  if (features == nullptr) {
+    return;
+  }
+  std::vector<std::string> versions;
+  for (const json::value& member : status.at_pointer("/controllers/members").as_array()) {
+    versions.push_back(format_field(member, "/name") + " " + format_field(member, "/version"));
+  }
+  fmt::print("Versions:     {}\n", fmt::join(versions, ", "));
+  for (const json::value& feature : features->as_array()) {
+    fmt::print(
+        "Upgrade:      feature {} waits for {}\n", format_field(feature, "/name"),
+        feature.at("waiting_for").is_null() ? "the leader" : format_field(feature, "/waiting_for"));
+  }
+}
+
 void print_status(const json::value& status) {
   const auto field = std::bind_front(format_field, std::cref(status));
   const json::array& alerts = status.at("alerts").as_array();
@@ -56,6 +74,7 @@ void print_status(const json::value& status) {
   fmt::print("Blocks:       {} leased, {} free, {} fencing, {} quarantined\n",
              field("/blocks/leased"), field("/blocks/free"), field("/blocks/fencing"),
              field("/blocks/quarantined"));
+  print_versions(status);
   for (const json::value& alert : alerts) {
     fmt::print("Alert:        {}: {}\n", format_field(alert, "/name"),
                format_field(alert, "/message"));

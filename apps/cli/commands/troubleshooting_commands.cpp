@@ -22,6 +22,8 @@ void print_top_vms(const json::value& result) {
                                  {"FLOWS", "/live_flows"},
                                  {"HELD", "/held_tuples"},
                                  {"CREATED", "/created_flows"},
+                                 {"BYTES_OUT", "/outbound_bytes"},
+                                 {"BYTES_IN", "/inbound_bytes"},
                                  {"REFUSED", "/refused"},
                                  {"REASONS", "/refusals"}});
 }
@@ -65,11 +67,12 @@ void print_lookup(const json::value& result) {
     fmt::print("\nTenant:   {}\nGateway:  {}\nHost:     {}\nLease:    {} (ports {}-{})\n\n",
                field("/tenant"), field("/gateway"), field("/host"), field("/id"),
                field("/first_port"), field("/last_port"));
-    print_table(lease.at("candidate_vms"), {{"CANDIDATE_VM", "/name"},
-                                            {"UID", "/uid"},
-                                            {"ADDRESS", "/address"},
-                                            {"DELETED", "/deleted"},
-                                            {"LEFT_AT", "/left_at"}});
+    print_table(lease.at("candidate_vms"),
+                {{field("/shared") == "no" ? "VM" : "CANDIDATE_VM", "/name"},
+                 {"UID", "/uid"},
+                 {"ADDRESS", "/address"},
+                 {"DELETED", "/deleted"},
+                 {"LEFT_AT", "/left_at"}});
     if (const std::string start_time = field("/candidates_since"); start_time != "-") {
       fmt::print("VMs that left the host before {} are not listed; use --at for an earlier time.\n",
                  start_time);
@@ -117,7 +120,7 @@ void add_top_command(CLI::App& app, const GlobalOptions& options) {
   const auto query = add_scope_options(command, "/v1/top");
   command.add_option("--vm", query->parameters["vm"], "Only this VM");
   command.add_option("--sort", query->parameters["sort"], "Order of the VMs (default: ports)")
-      ->check(CLI::IsMember({"ports", "refused"}));
+      ->check(CLI::IsMember({"ports", "refused", "bytes"}));
   set_query_action(command, options, query, [](const json::value& result) {
     print_top_vms(result);
     fmt::print("\n");
@@ -127,7 +130,7 @@ void add_top_command(CLI::App& app, const GlobalOptions& options) {
 
 void add_lookup_command(CLI::App& app, const GlobalOptions& options) {
   CLI::App& command =
-      *app.add_subcommand("lookup", "Find the tenant, host and VMs behind a public port");
+      *app.add_subcommand("lookup", "Find the tenant, host and VM behind a public port");
   auto query = std::make_shared<Query>(Query{.path = "/v1/lookup/{}"});
   command.add_option("endpoint", query->name, "Public address and port")
       ->type_name("ADDRESS:PORT")

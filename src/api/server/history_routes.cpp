@@ -44,6 +44,7 @@ json::object encode_match(const ResourceSet& current_resources, LeaseId lease_id
           {"tenant", match.tenant},
           {"gateway", match.gateway},
           {"host", match.host},
+          {"shared", !match.owner_id},
           {"candidate_vms", std::move(vms)},
           {"candidates_since", encode_optional_time(match.search_start_unix_ms)}};
 }

@@ -27,15 +27,31 @@ void append_name(const auto* resource, fmt::memory_buffer& output) {
   }
 }
 
+const proto::Vm* find_attached_vm(const ResourceSet& resources, HostId host_id, VmId vm_id) {
+  // The first attachment ID of a VM is its UID.
+  if (const proto::Vm* vm = resources.get_vms().find_by_uid(vm_id.get_value());
+      vm != nullptr && VmId(vm->attachment_id()) == vm_id) {
+    return vm;
+  }
+  for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host_id.get_value())) {
+    if (const proto::Vm* vm = resources.get_vms().find_by_uid(vm_uid);
+        VmId(vm->attachment_id()) == vm_id) {
+      return vm;
+    }
+  }
+  return nullptr;
+}
+
 /// Encodes the leases of one address as JSON text. A full listing has 500,000 leases, so no
 /// document is built.
 class LeaseEncoder {
  public:
-  LeaseEncoder(const ResourceSet& resources, const AddressBlocks& address)
-      : resources_(resources),
+  LeaseEncoder(const ApiContext& context, const AddressBlocks& address)
+      : resources_(context.get_resources()),
+        leases_(context.get_leases()),
         address_(address),
         address_text_(to_string(address.address)),
-        gateway_(resources.get_gateways().find_by_uid(address.gateway_id.get_value())) {}
+        gateway_(resources_.get_gateways().find_by_uid(address.gateway_id.get_value())) {}
 
   /// The result is valid until the next call.
   std::string_view encode_lease(std::size_t block_index) {
@@ -50,12 +66,19 @@ class LeaseEncoder {
     append_name(gateway_, buffer_);
     buffer_.append(std::string_view(R"(,"host":)"));
     append_name(resources_.get_hosts().find_by_uid(block.host_id.get_value()), buffer_);
-    buffer_.push_back('}');
+    buffer_.append(std::string_view(R"(,"vms":[)"));
+    std::string_view separator;
+    for (const VmId vm_id : leases_.get_owners(block)) {
+      buffer_.append(std::exchange(separator, ","));
+      append_name(find_attached_vm(resources_, block.host_id, vm_id), buffer_);
+    }
+    buffer_.append(std::string_view("]}"));
     return {buffer_.data(), buffer_.size()};
   }
 
  private:
   const ResourceSet& resources_;
+  const LeaseMap& leases_;
   const AddressBlocks& address_;
   std::string address_text_;
   const proto::Gateway* gateway_;
@@ -86,7 +109,7 @@ void fill_page(const ApiContext& context, const Request& request, Page& page) {
   const BlockKey previous_key = BlockKey::from_integer(
       request.get_text("page_token").empty() ? 0 : request.get_integer("page_token", 0));
   for (const AddressBlocks* address : select_addresses(context, request, previous_key.address)) {
-    LeaseEncoder encoder(context.get_resources(), *address);
+    LeaseEncoder encoder(context, *address);
     for (std::size_t index = 0; index < address->blocks.size(); ++index) {
       const Block& block = address->blocks[index];
       const BlockKey key = address->get_key(index);
@@ -113,8 +136,8 @@ void get_lease(const ApiContext& context, const Request& request, const Responde
   for (const auto& [address, blocks] : context.get_leases().get_addresses()) {
     const auto block = std::ranges::find(blocks.blocks, lease_id, &Block::lease_id);
     if (lease_id.is_valid() && block != blocks.blocks.end() && block->state != BlockState::Free) {
-      respond({.body = std::string(LeaseEncoder(context.get_resources(), blocks)
-                                       .encode_lease(block - blocks.blocks.begin()))});
+      respond({.body = std::string(
+                   LeaseEncoder(context, blocks).encode_lease(block - blocks.blocks.begin()))});
       return;
     }
   }

@@ -18,6 +18,7 @@ json::object encode_controllers(const controller::ClusterStatus& cluster) {
   for (const controller::ControllerStatus& member : cluster.controllers) {
     members.emplace_back(json::object{{"name", member.name},
                                       {"connected", member.is_reachable},
+                                      {"version", encode_release(member.release)},
                                       {"committed_sequence", member.committed_revision.sequence},
                                       {"durable_sequence", member.durable_revision.sequence}});
   }
@@ -25,6 +26,17 @@ json::object encode_controllers(const controller::ClusterStatus& cluster) {
           {"connected",
            std::ranges::count_if(cluster.controllers, &controller::ControllerStatus::is_reachable)},
           {"members", std::move(members)}};
+}
+
+json::array encode_pending_features(const controller::ClusterStatus& cluster) {
+  json::array features;
+  for (const controller::PendingFeature& feature : cluster.pending_features) {
+    features.emplace_back(json::object{
+        {"name", feature.name},
+        {"waiting_for",
+         feature.unsupporting_node ? json::value(*feature.unsupporting_node) : json::value()}});
+  }
+  return features;
 }
 
 json::array encode_alerts(ApiContext& context, const Request& request,
@@ -83,6 +95,7 @@ void get_status(ApiContext& context, const Request& request, const Responder& re
       {"vms", context.get_resources().get_vms().size()},
       {"blocks", encode_block_counts(count_blocks(context.get_leases()))},
       {"alerts", std::move(alerts)},
+      {"pending_features", encode_pending_features(cluster)},
   }));
 }
 

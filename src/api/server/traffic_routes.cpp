@@ -18,6 +18,10 @@ namespace json = boost::json;
 /// Bounds the flows that all queried hosts together may return.
 constexpr std::size_t kMaxFetchedFlows = 20'000;
 
+std::uint64_t count_bytes(const proto::VmUsage& usage) {
+  return usage.outbound_bytes() + usage.inbound_bytes();
+}
+
 std::uint64_t count_live_flows(const proto::VmUsage& usage) {
   return usage.live_flows();
 }
@@ -116,11 +120,13 @@ void list_flows(ApiContext& context, const Request& request, const Responder& re
 void list_top_users(ApiContext& context, const Request& request, const Responder& respond) {
   const std::size_t limit = request.get_integer("limit", 10, kMaxQueriedHosts);
   const std::string sort = request.get_text("sort");
-  if (!sort.empty() && sort != "ports" && sort != "refused") {
-    throw ApiError(ErrorCode::Invalid, "sort: expected ports or refused, found {}",
+  if (!sort.empty() && sort != "ports" && sort != "refused" && sort != "bytes") {
+    throw ApiError(ErrorCode::Invalid, "sort: expected ports, refused or bytes, found {}",
                    config::quote_input(sort));
   }
-  const UsageMetric get_metric = sort == "refused" ? count_refusals : count_ports;
+  const UsageMetric get_metric = sort == "refused" ? count_refusals
+                                 : sort == "bytes" ? count_bytes
+                                                   : count_ports;
   VmScope selected = select_scope(context, request, get_metric);
   selected.filter.set_max_destinations(limit);
   query_scope(

@@ -73,7 +73,30 @@ json::object encode_address(const ClusterState& state, const proto::Gateway& gat
   return object;
 }
 
+/// Sums the counters of the gateway's current VMs.
+json::object encode_traffic(ApiContext& context, const proto::Gateway& gateway) {
+  const ResourceSet& resources = context.get_resources();
+  const MonotonicTime current_time = get_monotonic_time();
+  TrafficTotals totals{};
+  for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(gateway.uid())) {
+    const proto::VmUsage& usage =
+        context.usage_cache.get_vm_usage(*resources.get_vms().find_by_uid(vm_uid), current_time);
+    for (std::size_t index = 0; index < totals.size(); ++index) {
+      totals[index] += (usage.*kTrafficCounters[index].get_value)();
+    }
+  }
+  json::object traffic;
+  for (std::size_t index = 0; index < totals.size(); ++index) {
+    traffic[kTrafficCounters[index].name] = totals[index];
+  }
+  return traffic;
+}
+
 }  // namespace
+
+json::value encode_release(const std::string& release) {
+  return release.empty() ? json::value() : json::value(release);
+}
 
 json::object encode_revision(const Revision& revision) {
   return {{"epoch", revision.epoch}, {"sequence", revision.sequence}};
@@ -88,11 +111,13 @@ json::object encode_block_counts(const BlockCounts& counts) {
 }
 
 json::object encode_usage(const proto::VmUsage& usage) {
-  constexpr std::size_t kFieldCount = 6;
+  constexpr std::size_t kFieldCount = 11;
   json::object object(kFieldCount);
   object["live_flows"] = usage.live_flows();
   object["held_tuples"] = usage.held_tuples();
-  object["created_flows"] = usage.created_flows();
+  for (const TrafficCounter& counter : kTrafficCounters) {
+    object[counter.name] = (usage.*counter.get_value)();
+  }
   object["refused"] = count_refusals(usage);
   json::object& refusals = object["refusals"].emplace_object();
   for (const auto& [reason, count] :
@@ -116,6 +141,7 @@ json::object encode_status(ApiContext& context, const proto::Border& border) {
   return {
       {"state", summary.state},
       {"in_sync", summary.is_in_sync},
+      {"version", encode_release(report.release)},
       {"condition", summary.health.condition()},
       {"forwarding", !find_forwarding_obstacle(summary)},
       {"detection_time", encode_optional_age(get_detection_time(summary))},
@@ -136,6 +162,7 @@ json::object encode_status(ApiContext& context, const proto::Host& host) {
   const auto lease_count = std::ranges::count(blocks, BlockState::Leased, &HostBlock::state);
   return {{"state", get_host_state(status, context.get_resources().get_settings())},
           {"in_sync", status.is_in_sync()},
+          {"version", encode_release(status.release)},
           {"last_report_age", encode_optional_age(status.report_age)},
           {"last_border_contact_age", encode_optional_age(status.border_report_age)},
           {"applied_sequence", status.applied_revision.sequence},
@@ -163,6 +190,7 @@ json::object encode_status(ApiContext& context, const proto::Gateway& gateway) {
           {"floor_ports_per_vm", pool.floor_ports_per_vm},
           {"oversubscribed", pool.is_oversubscribed},
           {"blocks", std::move(blocks)},
+          {"traffic", encode_traffic(context, gateway)},
           {"addresses", std::move(addresses)}};
 }
 

@@ -6,6 +6,8 @@
 /// JSON forms of the observed state.
 namespace blocknat::api {
 
+/// Returns null for the empty release of a node that has not been heard.
+boost::json::value encode_release(const std::string& release);
 boost::json::object encode_revision(const Revision& revision);
 boost::json::object encode_block_counts(const BlockCounts& counts);
 boost::json::object encode_usage(const proto::VmUsage& usage);
