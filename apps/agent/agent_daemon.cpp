@@ -156,6 +156,11 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
 Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
   const bool has_inherited_memory =
       inherited_state != nullptr && inherited_state->has_private_memory_descriptor();
+  // Stand-in VMs need no BPF maps, unless those have the flows already.
+  if (configuration_.link && (!has_inherited_memory ||
+                              inherited_state->memory_location() == configuration_.memory.memory_file)) {
+    configuration_.memory.pin_directory.clear();
+  }
   if (configuration_.credentials.size() == 1) {
     BLOCKNAT_ASSIGN_OR_RETURN(
         memory, AgentMemory::open(

@@ -75,7 +75,7 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   Configuration configuration{.data_directory = options.daemon.data_directory,
                               .flow_log_path = options.flow_log_path,
                               .translator = options.translator,
-                              .memory = {.memory_file = options.memory.memory_file},
+                              .memory = options.memory,
                               .worker_count = options.worker_count};
   if (configuration.flow_log_path.empty()) {
     configuration.flow_log_path = configuration.data_directory / "flows.jsonl";
@@ -88,11 +88,10 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   BLOCKNAT_ASSIGN_OR_RETURN(tunnel_mtu, compute_tunnel_mtu(configuration.underlay.address));
   configuration.translator.tunnel_mtu = tunnel_mtu;
   BLOCKNAT_RETURN_IF_ERROR(load_credentials(options, configuration.credentials));
+  configuration.fast_path = {configuration.underlay, tunnel_mtu, options.translator.vm_mtu};
   // Stand-in VMs have no network device, and a fast path serves one host.
   if (!configuration.link && configuration.credentials.size() == 1) {
     configuration.fast_path_mode = options.fast_path_mode;
-    configuration.fast_path = {configuration.underlay, tunnel_mtu, options.translator.vm_mtu};
-    configuration.memory.pin_directory = options.memory.pin_directory;
   } else if (options.fast_path_mode == fastpath::Mode::On) {
     return make_error("--fast-path on excludes --link and repeated --credentials");
   }

@@ -14,7 +14,7 @@ Result<BpfMap> BpfMap::create(const MapDefinition& definition) {
   options.sz = sizeof options;
   options.map_flags = definition.flags;
   options.inner_map_fd = definition.inner_descriptor;
-  FileDescriptor descriptor(bpf_map_create(definition.type, nullptr, definition.key_size,
+  FileDescriptor descriptor(bpf_map_create(definition.type, definition.name, definition.key_size,
                                            definition.value_size, definition.capacity, &options));
   if (!descriptor.is_valid()) {
     return make_system_error("cannot create a BPF map with capacity={}", definition.capacity);

@@ -19,6 +19,8 @@ struct MapDefinition {
   std::uint32_t flags = 0;
   /// For a map of maps: a map like those that it will hold.
   int inner_descriptor = 0;
+  /// A program's object file finds a shared map by this name.
+  const char* name = nullptr;
 };
 
 /// A BPF map that needs no loaded program. A BPF_F_MMAPABLE array is also mapped into memory.

@@ -17,4 +17,10 @@ constexpr bool is_public_unicast(uint32_t address) {
            (address >> 16 == 0xc0a80000U >> 16));                         // 192.168.0.0/16
 }
 
+/// Returns false for destinations about which a router sends no error (RFC 1812, section 4.3.2.7).
+constexpr bool is_answerable(uint32_t destination) {
+  const uint32_t first_octet = destination >> 24;
+  return first_octet != 0 && first_octet != 127 && first_octet < 224;
+}
+
 }  // namespace blocknat

@@ -9,12 +9,6 @@
 
 namespace blocknat::nat {
 
-/// Returns false for destinations about which a router sends no error (RFC 1812, section 4.3.2.7).
-constexpr bool is_answerable(Ipv4Address destination) {
-  const std::uint32_t first_octet = destination.get_value() >> 24;
-  return first_octet != 0 && first_octet != 127 && first_octet < 224;
-}
-
 /// Each answers the sender of `packet`, as a closed port would or with the given error.
 void reject_vm_packet(TranslatorSink& sink, std::uint64_t port_handle,
                       std::span<const std::uint8_t> packet, const ParsedPacket& parsed);

@@ -77,7 +77,7 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
                           bool is_overloaded) {
   const flow::VmState& state = get_state();
   if (parsed.kind == PacketKind::EchoReply || !flow::can_open_flow(context) ||
-      !is_answerable(parsed.destination.address)) {
+      !is_answerable(parsed.destination.address.get_value())) {
     host_.count_drop(DropReason::NoFlow);
     if (parsed.kind == PacketKind::Tcp && is_public_unicast(context.key.remote_address)) {
       reject_vm_packet(host_.sink, config_.port_handle, packet.get_bytes(), parsed);
@@ -136,7 +136,7 @@ bool Vm::check_forwarding(const Packet& packet, const ParsedPacket& parsed) {
   } else {
     return true;
   }
-  if (parsed.kind != PacketKind::IcmpError && is_answerable(parsed.destination.address)) {
+  if (parsed.kind != PacketKind::IcmpError && is_answerable(parsed.destination.address.get_value())) {
     send_error(packet, error);
   }
   return false;
@@ -210,7 +210,7 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
 
 void Vm::reject_protocol(const Packet& packet, const ParsedPacket& parsed) {
   if (flow::owns_address(get_state(), parsed.source.address.get_value()) && !parsed.is_fragment &&
-      is_answerable(parsed.destination.address)) {
+      is_answerable(parsed.destination.address.get_value())) {
     send_error(packet, {.code = kIcmpProtocolUnreachable});
   }
 }

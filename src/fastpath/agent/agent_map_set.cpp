@@ -46,7 +46,8 @@ Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
       {"declined_frame", &AgentMapSet::declined_frame, define_per_cpu_value<std::uint32_t>()},
       {"events", &AgentMapSet::events, {BPF_MAP_TYPE_RINGBUF, 0, 0, kEventRingSize}}};
   AgentMapSet maps;
-  for (const auto& [name, member, definition] : rows) {
+  for (auto [name, member, definition] : rows) {
+    definition.name = name;
     BLOCKNAT_ASSIGN_OR_RETURN(
         map, BpfMap::open_or_create(pins, kPinPrefix + std::string(name), definition));
     maps.descriptors[name] = map.get_descriptor();

@@ -166,7 +166,7 @@ int start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& st
                flow::VmState& vm) {
   flow::Context& context = state.context;
   const bool is_daemon_dead = context.time_ns > settings.daemon_deadline_ns;
-  if (!flow::can_open_flow(context)) {
+  if (!flow::can_open_flow(context) || !is_answerable(context.key.remote_address)) {
     return is_daemon_dead && is_public_unicast(context.key.remote_address)
                ? refuse_packet(buffer, state)
                : pass_to_daemon(SlowPathReason::NoFlow);

@@ -57,6 +57,10 @@ BLOCKNAT_BPF_FUNCTION int rewrite_tcp_header(__sk_buff* buffer, uint32_t offset,
     return -1;
   }
   TcpHeaderCopy& header = state->tcp_header;
+  // The checksum may have been completed since the copy was made.
+  constexpr uint32_t kChecksumOffset = __builtin_offsetof(TcpHeader, checksum);
+  call_helper<BPF_FUNC_skb_load_bytes>(buffer, offset + kChecksumOffset,
+                                       &header.bytes[kChecksumOffset], sizeof(uint16_t));
   const uint16_t old_sum = sum_header(header);
   if ((state->context.segment.flags & kTcpSyn) != 0) {
     clamp_segment_size(header, state->option_offsets, max_segment_size);

@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import json
 import os
+import pathlib
 import platform
 import socket
 import struct
@@ -17,6 +18,7 @@ from dev_cluster import KERNEL_VERSION, wait_until
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
 PACKETS = "blocknat_fast_path_packets_total"
+OPENED_FLOWS = "blocknat_fast_path_opened_flows_total"
 PUBLIC_ADDRESS = "203.0.113.1"
 SILENT_ADDRESS = "198.51.100.200"
 REGION = """
@@ -148,27 +150,16 @@ def test_connection_continues_while_both_daemons_are_paused(start_cluster, attac
     assert pair[1].recv(1) == b""
 
 
-def test_kernel_opens_connections_on_reserved_ports(start_cluster):
+def test_kernel_opens_connections_and_clamps_their_segment_size(start_cluster):
     cluster = start_cluster("--underlay-mtu=1500")
     UdpFlow(cluster)
-    server = TcpServer(cluster)
+    initial_count = cluster.get_metric("host-0", OPENED_FLOWS)
 
-    def open_pair_in_kernel():
-        # The agent adopts the kernel's flows before it handles this packet.
-        def count_opened_flows():
-            cluster.run_in("vm-0", "ping", "-c1", SERVER_ADDRESS)
-            return cluster.get_metric("host-0", "blocknat_fast_path_opened_flows_total")
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
 
-        initial_count = count_opened_flows()
-        [pair] = server.open_pairs("vm-0")
-        pairs.append(pair)
-        return count_opened_flows() > initial_count
-
-    pairs = []
-    wait_until(open_pair_in_kernel)
-
-    assert all(end.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) <= 1408 for end in pairs[-1])
-    assert_bulk_transfer_is_intact(pairs[-1])
+    assert cluster.get_metric("host-0", OPENED_FLOWS) == initial_count + 1
+    assert all(end.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG) <= 1408 for end in pair)
+    assert_bulk_transfer_is_intact(pair)
 
 
 def test_flow_table_grows_while_the_kernel_forwards_its_flows(start_cluster):
@@ -177,21 +168,21 @@ def test_flow_table_grows_while_the_kernel_forwards_its_flows(start_cluster):
     cluster.run_cli("apply", "--wait", "-f", "-", input=REGION.replace("udp_timeout: 4s", "udp_timeout: 600s"))
     [pair] = TcpServer(cluster).open_pairs("vm-0")
     flow = UdpFlow(cluster)
-    ports = range(10_000, 19_000)  # The first table has 8,192 entries.
+    ports = range(10_000, 19_000)
     pin_route_to_border(cluster)
     sender = cluster.create_socket("vm-0", socket.SOCK_DGRAM)
     cluster.run_in("router", "ip", "route", "add", "blackhole", SILENT_ADDRESS)
     initial_count = cluster.get_metric("host-0", "blocknat_agent_packets_total", direction="inbound")
 
-    def are_all_flows_in_kernel():
+    def are_all_flows_open():
         for port in ports:
             sender.sendto(b"", (SILENT_ADDRESS, port))
-        return cluster.get_metric("host-0", "blocknat_fast_path_flows") >= len(ports)
+        return cluster.get_metric("host-0", "blocknat_agent_live_flows") >= len(ports)
 
     with flow.assert_lossless():
-        wait_until(are_all_flows_in_kernel, timeout=50)
+        wait_until(are_all_flows_open, timeout=50)
 
-    # The daemon gets a reply only if that arrives while its own entry is being copied.
+    # The daemon gets a reply only if that arrives while its own flow is being moved.
     assert cluster.get_metric("host-0", "blocknat_agent_packets_total", direction="inbound") <= initial_count + 1
     assert_bulk_transfer_is_intact(pair)
     assert flow.count_open_directions() == 2
@@ -267,11 +258,75 @@ def test_reply_arrives_if_its_complete_checksum_equals_a_partial_one(start_clust
     wait_until(exchange_in_kernel)
 
 
-def test_dead_daemon_forwards_nothing(start_cluster):
+@pytest.mark.parametrize("attachment", ["interface", "bridge_port"])
+def test_killed_and_restarted_agent_loses_no_packet(start_cluster, attachment):
+    cluster = start_cluster()
+    if attachment == "bridge_port":
+        move_vm_to_bridge(cluster)
+    flow = UdpFlow(cluster)
+    pin_route_to_border(cluster)
+    cluster.run_cli("dev", "pause", "controller-0")
+
+    with flow.assert_lossless():
+        cluster.run_cli("dev", "kill", "host-0")
+        assert_connected(*TcpServer(cluster).open_pairs("vm-0"))
+        cluster.run_cli("dev", "start", "host-0")
+        wait_until(lambda: "vm=vm-0 attached" in (cluster.log_directory / "host-0.log").read_text().split("started")[-1])
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_fast_path_enabled"))
+
+
+def test_program_of_a_dead_agent_answers_arp_and_refuses_what_it_cannot_open(start_cluster):
     cluster = start_cluster()
     flow = UdpFlow(cluster)
+    pin_route_to_border(cluster)
+    server = TcpServer(cluster)
+    cluster.run_cli("dev", "pause", "controller-0")
     cluster.run_cli("dev", "kill", "host-0")
+
+    cluster.run_in("vm-0", "ip", "neighbor", "flush", "all")
+    wait_until(lambda: flow.count_open_directions() == 2)
+
+    assert 0 < len(server.open_pairs("vm-0", 500)) < 500
+    assert cluster.get_nodes()["host-0"]["state"] == "stopped"
+    with cluster.create_socket("vm-0", socket.SOCK_DGRAM) as client, pytest.raises(ConnectionRefusedError):
+        client.connect(("192.168.0.1", 53))
+        client.send(b"request")
+        client.recv(100)
+
+
+def test_detach_stops_the_programs_of_a_stopped_agent(start_cluster):
+    cluster = start_cluster()
+    flow = UdpFlow(cluster)
+    pin_route_to_border(cluster)
+    process_directory = pathlib.Path("/proc", str(cluster.get_nodes()["host-0"]["pid"]))
+    arguments, variables = ((process_directory / name).read_text().split("\0")[:-1] for name in ("cmdline", "environ"))
+    command = ["env", *(variable for variable in variables if variable.startswith("BLOCKNAT_")), *arguments, "--detach"]
+    assert cluster.run_in("host-0", *command, check=False).returncode == 1
+    cluster.run_cli("dev", "kill", "host-0")
+    assert flow.count_open_directions() == 2
+
+    cluster.run_in("host-0", *command)
+
     assert flow.count_open_directions() == 0
+
+
+@pytest.mark.parametrize("attachment", ["interface", "bridge_port"])
+def test_reload_turns_the_fast_path_off_and_on_without_loss(start_cluster, tmp_path, attachment):
+    config_path = tmp_path / "agent.conf"
+    config_path.write_text("")
+    cluster = start_cluster(f"--agent-argument=--config={config_path}")
+    if attachment == "bridge_port":
+        move_vm_to_bridge(cluster)
+    flow = UdpFlow(cluster)
+    pin_route_to_border(cluster)
+
+    with flow.assert_lossless():
+        for mode, packet_metric in (("off", "blocknat_agent_packets_total"), ("on", PACKETS)):
+            config_path.write_text(f'fast-path = "{mode}"')
+            cluster.run_cli("host", "reload", "host-0")
+            assert cluster.get_metric("host-0", "blocknat_fast_path_enabled") == (mode == "on")
+            initial_count = cluster.get_metric("host-0", packet_metric, direction="outbound")
+            wait_until(lambda: cluster.get_metric("host-0", packet_metric, direction="outbound") > initial_count + 100)
 
 
 def test_agent_discards_the_packets_that_were_queued_during_a_pause(start_cluster):
@@ -317,7 +372,7 @@ def test_idle_flows_release_their_blocks_and_an_active_flow_keeps_its_port(start
         assert flow.count_open_directions() == 2
         return len(list_lease_ids(cluster, "host-0")) < 7
 
-    wait_until(lambda: has_released_blocks() and cluster.get_metric("host-0", "blocknat_fast_path_flows") == 1,
+    wait_until(lambda: has_released_blocks() and cluster.get_metric("host-0", "blocknat_agent_live_flows") == 1,
                timeout=50)
 
     flow.server.sendto(b"late reply", last_public_endpoint)
