@@ -85,7 +85,10 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
     const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
     const std::int32_t credit_ms =
         range->survey.outage_ms + (is_datagram_hold ? range->survey.loss_ms : 0);
-    control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_)), 0);
+    // The hold of a datagram flow starts at most one timeout after its last packet.
+    const std::int32_t lead_ms =
+        is_datagram_hold ? state.timeouts.get_idle_timeout_ms(flow.protocol, control.state) : 0;
+    control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_) + lead_ms), 0);
   }
   if (const auto event = find_end_event(flow, control, range)) {
     if (!end_flow(context, control, *event, settings)) {
@@ -120,6 +123,10 @@ std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Con
   }
   if (range == nullptr || range->lease->config.state == LeaseState::Withdrawn) {
     return FlowEvent::LeaseLost;
+  }
+  // Its socket would otherwise keep reconnecting on a range that should drain.
+  if (control.state == FlowState::Closed && flow::was_reset(control.flags) && !range->is_open) {
+    return FlowEvent::Reset;
   }
   if (flow::is_open(control.state) &&
       control.get_age_ms(start_ms_) >
@@ -176,8 +183,7 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   }
   // Without the record, the next SYN on the tuple would not be shifted past the peer's TIME_WAIT.
   const bool is_in_time_wait =
-      (control.flags & (flow::kHasActiveClosePeer | flow::kVmSentReset | flow::kRemoteSentReset)) ==
-      flow::kHasActiveClosePeer;
+      (control.flags & flow::kHasActiveClosePeer) != 0 && !flow::was_reset(control.flags);
   const bool may_wait = range->is_open || (range->lease->is_active() && !settings.is_prompt) ||
                         age_ms <= hold_ms + hold_ms / 12;
   const bool is_retained = is_in_time_wait && may_wait && age_ms <= flow::kTimeWaitMs &&
