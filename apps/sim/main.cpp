@@ -43,6 +43,34 @@ void add_machine_options(CLI::App& command, RunOptions& options) {
       ->needs(rack_network);
 }
 
+/// Adds an option whose values are `names`, in the order of the enumerators.
+template <typename Enum>
+void add_choice_option(CLI::App& command, const std::string& option_name, Enum& value,
+                       const std::vector<std::string>& names, const std::string& description) {
+  const auto store_value = [&](const std::string& name) {
+    value = static_cast<Enum>(std::ranges::find(names, name) - names.begin());
+  };
+  command.add_option_function<std::string>(option_name, store_value, description)
+      ->check(CLI::IsMember(names))
+      ->default_str(names.front());
+}
+
+void add_path_options(CLI::App& command, RunOptions& options) {
+  RunSettings& settings = options.settings;
+  add_choice_option(command, "--packet-path", settings.packet_path, kPacketPathNames,
+                    "Carry packets in UDP datagrams, or on network devices (needs root)");
+  add_choice_option(command, "--nat", settings.nat, kNatNames,
+                    "Run another NAT, or none, on the same devices for comparison");
+  command
+      .add_option("--daemon-directory", settings.daemon_directory,
+                  "Run the daemons in this directory, such as those of another release")
+      ->check(CLI::ExistingDirectory);
+  command
+      .add_option("--interrupt-interval", options.interrupt_interval,
+                  "Minimum time between the interrupts of a busy network device")
+      ->capture_default_str();
+}
+
 void add_run_options(CLI::App& command, RunOptions& options) {
   RunSettings& settings = options.settings;
   command.add_option("scenario", settings.scenario_path, "Scenario file")->required();
@@ -77,9 +105,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       "--pin-cpus,!--no-pin-cpus",
       [&options](std::int64_t count) { options.pins_cpus = count > 0; },
       "Divide the CPUs among the processes (default: for heavy runs)");
-  command.add_flag_callback(
-      "--no-shared-memory", [&options] { options.settings.uses_shared_memory = false; },
-      "Keep busy VM and router links on UDP, like the tunnel");
+  add_path_options(command, options);
   add_machine_options(command, options);
 }
 

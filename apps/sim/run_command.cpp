@@ -18,6 +18,24 @@ namespace blocknat::sim {
 namespace {
 
 constexpr Duration kMaxInterval = 20ms;
+/// Every run in namespaces can use the same addresses.
+constexpr Ipv4Address kNamespaceNetwork(10, 200, 0, 0);
+
+Status check_packet_path(const RunSettings& settings) {
+  const std::string& path_name = kPacketPathNames[static_cast<int>(settings.packet_path)];
+  const bool has_machines = !settings.machine_addresses.empty();
+  if (settings.nat != NatKind::Blocknat && (!settings.uses_namespaces() || has_machines)) {
+    return make_error("--nat={} requires --packet-path=tap on one machine",
+                      kNatNames[static_cast<int>(settings.nat)]);
+  }
+  if (settings.uses_namespaces() && settings.hosts_per_process != 1) {
+    return make_error("--packet-path={} requires --hosts-per-process=1", path_name);
+  }
+  if (settings.uses_namespaces() && has_machines && settings.rack_network == 0) {
+    return make_error("--packet-path={} with --machines requires --rack-network", path_name);
+  }
+  return {};
+}
 
 Result<std::uint32_t> parse_rack_network(std::string_view text, const RunSettings& settings) {
   const Result<Ipv4Address> network = parse_ipv4_address(text.substr(0, text.rfind('/')));
@@ -45,6 +63,14 @@ Result<RunSettings> resolve_settings(const RunOptions& options) {
       switch_interval,
       parse_bounded_duration("--switch-interval", options.switch_interval, kMaxInterval));
   settings.switch_interval_us = to_microseconds(switch_interval);
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      interrupt_interval,
+      parse_bounded_duration("--interrupt-interval", options.interrupt_interval, kMaxInterval));
+  settings.interrupt_interval_us = to_microseconds(interrupt_interval);
+  settings.launcher_id = getpid();
+  if (!settings.daemon_directory.empty()) {
+    settings.daemon_directory = std::filesystem::absolute(settings.daemon_directory);
+  }
   settings.requires_pinning = options.pins_cpus.value_or(false);
   if (options.pins_cpus.value_or(options.machines.empty())) {
     settings.pinned_cpus = list_allowed_cpus();
@@ -64,6 +90,7 @@ Result<RunSettings> resolve_settings(const RunOptions& options) {
     BLOCKNAT_ASSIGN_OR_RETURN(network, parse_rack_network(options.rack_network, settings));
     settings.rack_network = network;
   }
+  BLOCKNAT_RETURN_IF_ERROR(check_packet_path(settings));
   return settings;
 }
 
@@ -130,7 +157,10 @@ Result<int> run_scenario(const RunOptions& options) {
   BLOCKNAT_ASSIGN_OR_RETURN(settings, resolve_settings(options));
   BLOCKNAT_RETURN_IF_ERROR(check_report_path(options.report_path));
   BLOCKNAT_ASSIGN_OR_RETURN(claim, launcher::AddressClaim::claim_loopback_range());
-  settings.loopback_network = options.machines.empty() ? claim.get_network().get_value() : 0;
+  if (options.machines.empty()) {
+    settings.local_network =
+        (settings.uses_namespaces() ? kNamespaceNetwork : claim.get_network()).get_value();
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(context, make_run_context(settings));
 
   WorkDirectory work_directory;

@@ -18,6 +18,7 @@ struct RunOptions {
   RunSettings settings;
   std::string report_path;
   std::string batch_interval = format_duration(settings.batch_interval_us * 1us);
+  std::string interrupt_interval = format_duration(settings.interrupt_interval_us * 1us);
   std::string rack_network;
   std::string switch_interval = format_duration(settings.switch_interval_us * 1us);
   std::optional<bool> pins_cpus;

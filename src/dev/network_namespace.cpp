@@ -20,7 +20,8 @@ auto run_on_temporary_thread(Function function) {
 Result<NetworkNamespace> enter_new_namespace() {
   if (unshare(CLONE_NEWNET) != 0) {
     return make_system_error(
-        "cannot create a network namespace (this needs root; `blocknat sim run` does not)");
+        "cannot create a network namespace (this needs root; the default `blocknat sim run` does "
+        "not)");
   }
   return NetworkNamespace::open_current();
 }
@@ -44,6 +45,24 @@ NetworkNamespace NetworkNamespace::open_current() {
   return NetworkNamespace(FileDescriptor(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)));
 }
 
+Result<NetworkNamespace> NetworkNamespace::open_path(const std::string& path) {
+  FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!descriptor.is_valid()) {
+    return make_system_error("cannot open the network namespace {}", path);
+  }
+  return NetworkNamespace(std::move(descriptor));
+}
+
+Status NetworkNamespace::enter() const {
+  return setns(descriptor_.get(), CLONE_NEWNET) == 0
+             ? Status{}
+             : make_system_error("cannot enter a network namespace");
+}
+
+Status NetworkNamespace::call_inside(const std::function<Status()>& function) const {
+  return run_on_temporary_thread([&] { return enter().and_then(function); });
+}
+
 Status NetworkNamespace::run_ip_commands(const std::string& commands) const {
   return run_script({"ip", "-batch"}, commands, descriptor_.get()).map_error([&](Error error) {
     error.message += "in the commands:\n" + commands;
@@ -53,10 +72,7 @@ Status NetworkNamespace::run_ip_commands(const std::string& commands) const {
 
 Status NetworkNamespace::set_parameters(
     const std::map<std::string, std::string>& parameters) const {
-  return run_on_temporary_thread([&]() -> Status {
-    if (setns(descriptor_.get(), CLONE_NEWNET) != 0) {
-      return make_system_error("cannot enter a network namespace");
-    }
+  return call_inside([&]() -> Status {
     for (const auto& [name, value] : parameters) {
       const FileDescriptor file(open(("/proc/sys/net/" + name).c_str(), O_WRONLY | O_CLOEXEC));
       if (!file.is_valid() || !write_all(file.get(), value)) {

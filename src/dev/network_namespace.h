@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 
@@ -18,6 +19,15 @@ class NetworkNamespace {
 
   /// Returns the namespace of the calling thread.
   static NetworkNamespace open_current();
+
+  /// Opens the namespace that `path` refers to, such as another process's get_path().
+  static Result<NetworkNamespace> open_path(const std::string& path);
+
+  /// Moves the calling thread, and the threads and processes that it starts, into the namespace.
+  Status enter() const;
+
+  /// Calls `function` on a temporary thread inside the namespace.
+  Status call_inside(const std::function<Status()>& function) const;
 
   /// Runs `commands`, one per line, with `ip -batch`.
   Status run_ip_commands(const std::string& commands) const;

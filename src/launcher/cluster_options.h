@@ -18,6 +18,8 @@ struct ClusterOptions {
   /// A directory written by create_authorities, which all machines of a cluster share. If empty,
   /// new authorities are created.
   std::filesystem::path authority_directory;
+  /// The directory of the daemons' programs. If empty, that of the running executable.
+  std::filesystem::path program_directory;
 
   std::filesystem::path get_credentials_directory(const std::string& name) const {
     return directory / "credentials" / name;

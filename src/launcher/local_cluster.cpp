@@ -190,6 +190,10 @@ Status LocalCluster::kill_node(const std::string& name) {
   return state_->visit_node(name, &NodeProcess::kill);
 }
 
+Status LocalCluster::power_off_node(const std::string& name) {
+  return state_->visit_node(name, &NodeProcess::power_off);
+}
+
 Status LocalCluster::pause_node(const std::string& name) {
   return state_->visit_node(name, &NodeProcess::pause);
 }

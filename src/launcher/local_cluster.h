@@ -44,6 +44,8 @@ class LocalCluster {
   Status start_node(const std::string& name, DiskState disk = DiskState::Keep);
   /// Sends SIGKILL. Like pause_node and resume_node, it includes a controller's etcd member.
   Status kill_node(const std::string& name);
+  /// Also discards the programs and flow tables that outlive the daemon.
+  Status power_off_node(const std::string& name);
   Status pause_node(const std::string& name);
   /// Also restarts a border that the fence command killed. Does nothing to a running node.
   Status resume_node(const std::string& name);

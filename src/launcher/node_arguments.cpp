@@ -68,7 +68,9 @@ void add_agent_options(Arguments& arguments, const ClusterOptions& options, cons
 Arguments make_node_arguments(const ClusterOptions& options, const NodeSpec& node,
                               bool is_first_start) {
   Arguments arguments = node.command_prefix;
-  arguments.push_back(get_sibling_program(get_program_name(node.kind)));
+  arguments.push_back(options.program_directory.empty()
+                          ? get_sibling_program(get_program_name(node.kind))
+                          : options.program_directory / get_program_name(node.kind));
   add_option(arguments, "--data-directory", options.get_disk_directory(node.name));
   add_option(arguments, "--metrics", to_string(node.get_metrics_endpoint()));
   add_option(arguments, "--link-faults", options.get_link_faults_path(node.name));

@@ -47,6 +47,20 @@ TEST(TaggedPacketTest, ChecksumsMatchTheReferenceAlgorithm) {
   }
 }
 
+TEST(TaggedPacketTest, DeferredChecksumIsInvalidUntilADeviceFinishesIt) {
+  Random random(1);
+  for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp, Protocol::Dns}) {
+    const std::vector<std::uint8_t> expected = make_random_packet(protocol, random);
+    std::vector<std::uint8_t> bytes = expected;
+    Packet packet;
+    decode_packet(bytes, packet);
+    const std::optional<ChecksumPosition> position = defer_checksum(packet, bytes.data());
+    EXPECT_NE(bytes, expected);
+    finish_deferred_checksum(bytes, position.value_or(ChecksumPosition{}));
+    EXPECT_EQ(bytes, expected);
+  }
+}
+
 TEST(TaggedPacketTest, DetectsEveryFlippedBitAndEveryTruncation) {
   Random random(1);
   for (const Protocol protocol : {Protocol::Tcp, Protocol::Udp, Protocol::Icmp, Protocol::Dns}) {

@@ -20,6 +20,8 @@ constexpr std::uint16_t kCoordinatorPort = 7430;
 constexpr std::uint16_t kFirstInternetWorkerPort = 7500;
 constexpr std::uint16_t kFirstVmWorkerPort = 7750;
 constexpr std::uint16_t kFirstAgentPort = 10000;
+/// The router ports follow the at most 64 internet workers in their address group.
+constexpr std::size_t kFirstRouterPortIndex = 64;
 constexpr std::size_t kMaxAgentsPerMachine = 2000;
 constexpr std::size_t kMaxRackCount = 65536 / kRackAddressCount;
 
@@ -80,9 +82,9 @@ std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
   return std::max(1.0, std::min<double>(count, std::thread::hardware_concurrency() / 5.0));
 }
 
-void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, Layout& layout) {
+void assign_local_addresses(const RunSettings& settings, const Plan& plan, Layout& layout) {
   const auto get_address = [&](AddressGroup group, std::size_t index) {
-    return launcher::get_group_address(Ipv4Address(settings.loopback_network), group, index);
+    return launcher::get_group_address(Ipv4Address(settings.local_network), group, index);
   };
   const auto assign_nodes = [&](std::vector<NodeSpec>& nodes, AddressGroup group) {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -97,6 +99,7 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
     return workers;
   };
   layout.coordinator = {get_address(AddressGroup::Launcher, 0), kCoordinatorPort};
+  layout.fabric_address = layout.coordinator.address;
   assign_nodes(layout.controllers, AddressGroup::Controller);
   assign_nodes(layout.borders, AddressGroup::Border);
   assign_nodes(layout.agents, AddressGroup::Host);
@@ -104,6 +107,11 @@ void assign_loopback_addresses(const RunSettings& settings, const Plan& plan, La
       make_workers(AddressGroup::VmWorker, settings.vm_worker_count, layout.agents.size());
   layout.internet_workers =
       make_workers(AddressGroup::Router, settings.internet_worker_count, layout.borders.size());
+  for (std::size_t index = 0; settings.uses_namespaces() && index < layout.borders.size();
+       ++index) {
+    layout.uplinks.push_back(
+        {{get_address(AddressGroup::Router, kFirstRouterPortIndex + index), kLinkPort}});
+  }
   // One worker per agent process makes the largest bundles, if the processes divide evenly.
   const std::size_t worker_count = layout.vm_workers.size();
   const std::size_t process_count = (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;
@@ -131,6 +139,7 @@ Status assign_machines(const RunSettings& settings, Layout& layout) {
       shared_count / 2);
   const std::size_t first_host_machine = internet_count + dedicated_count;
   const std::size_t host_machine_count = layout.machine_count - first_host_machine;
+  layout.host_machine_count = host_machine_count;
   if (layout.agents.size() > host_machine_count * kMaxAgentsPerMachine) {
     return make_error("a machine would run more than {} agent processes", kMaxAgentsPerMachine);
   }
@@ -161,9 +170,17 @@ Status assign_machines(const RunSettings& settings, Layout& layout) {
       assign_node(node, next_machine++);
     }
   }
+  for (const NodeSpec& border : layout.borders) {
+    if (settings.uses_namespaces()) {
+      layout.uplinks.push_back({border.get_link_endpoint(), border.is_local});
+    }
+  }
   for (std::size_t index = 0; index < layout.agents.size(); ++index) {
     NodeSpec& agent = layout.agents[index];
     assign_node(agent, first_host_machine + index % host_machine_count);
+    if (settings.uses_namespaces()) {
+      continue;
+    }
     agent.tunnel_port = kFirstAgentPort + index / host_machine_count * 3;
     agent.link_port = agent.tunnel_port + 1;
     agent.metrics_port = agent.tunnel_port + 2;
@@ -187,13 +204,25 @@ Status assign_rack_addresses(const RunSettings& settings, Layout& layout) {
       layout.local_rack_addresses.push_back(address);
     }
   };
+  if (settings.uses_namespaces()) {
+    for (std::size_t machine = 0; machine < machines.size(); ++machine) {
+      Ipv4Address address(machines[machine]);
+      replace_address(address);
+      layout.coordinator.address = machine == 0 ? address : layout.coordinator.address;
+    }
+    layout.fabric_address = layout.local_rack_addresses.front();
+  }
   for (auto* nodes : {&layout.controllers, &layout.borders, &layout.agents}) {
     std::ranges::for_each(*nodes, replace_address, &NodeSpec::address);
   }
-  for (auto* workers : {&layout.vm_workers, &layout.internet_workers}) {
+  for (auto* workers : {&layout.vm_workers, &layout.internet_workers, &layout.uplinks}) {
     for (WorkerSpec& worker : *workers) {
       replace_address(worker.endpoint.address);
     }
+  }
+  if (settings.uses_namespaces()) {
+    layout.local_rack_addresses.resize(
+        1);  // The others are in namespaces, or on the loopback device.
   }
   const std::uint32_t max_count = std::ranges::max(address_counts);
   if (machines.size() > kMaxRackCount || max_count > kRackAddressCount - 2) {
@@ -203,23 +232,49 @@ Status assign_rack_addresses(const RunSettings& settings, Layout& layout) {
   return {};
 }
 
+/// A VM stays in its predecessor's worker, which can only open the devices of its own machine.
+Status check_replacements_are_local(const Plan& plan, const Layout& layout) {
+  const auto get_machine = [&](std::uint32_t vm) {
+    return layout.agent_by_host[plan.vms[vm].host] % layout.host_machine_count;
+  };
+  for (const PlannedFault& fault : plan.faults) {
+    for (const VmReplacement& replacement : fault.replacements) {
+      if (get_machine(replacement.old_vm) != get_machine(replacement.new_vm)) {
+        return make_error(
+            "{}: replace_vms can move a VM to another machine only with --packet-path=datagram",
+            fault.definition.location);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
   Layout layout;
-  layout.controllers = make_nodes(NodeKind::Controller, "controller",
-                                  plan.scenario.controller_count, settings.controller_arguments);
+  if (settings.nat == NatKind::Blocknat) {
+    layout.controllers = make_nodes(NodeKind::Controller, "controller",
+                                    plan.scenario.controller_count, settings.controller_arguments);
+  }
   layout.borders =
       make_nodes(NodeKind::Border, "border", plan.scenario.border_count, settings.border_arguments);
   add_agents(settings, plan, layout);
   if (settings.machine_addresses.empty()) {
-    assign_loopback_addresses(settings, plan, layout);
+    assign_local_addresses(settings, plan, layout);
     BLOCKNAT_RETURN_IF_ERROR(assign_cpus(settings, plan, layout));
   } else {
     BLOCKNAT_RETURN_IF_ERROR(assign_machines(settings, layout));
   }
   if (settings.rack_network != 0) {
     BLOCKNAT_RETURN_IF_ERROR(assign_rack_addresses(settings, layout));
+  }
+  if (settings.uses_namespaces()) {
+    BLOCKNAT_RETURN_IF_ERROR(check_replacements_are_local(plan, layout));
+    return layout;
+  }
+  for (const NodeSpec& border : layout.borders) {
+    layout.uplinks.push_back({border.get_link_endpoint(), border.is_local});
   }
   return layout;
 }

@@ -20,11 +20,18 @@ struct WorkerSpec {
 struct Layout {
   Endpoint coordinator;
   std::uint32_t machine_count = 1;
+  /// The agent processes are dealt to this many machines in turn.
+  std::uint32_t host_machine_count = 1;
   std::vector<launcher::NodeSpec> controllers;
   std::vector<launcher::NodeSpec> borders;
   std::vector<launcher::NodeSpec> agents;
   std::vector<WorkerSpec> vm_workers;
   std::vector<WorkerSpec> internet_workers;
+  /// For each border, the endpoint with which the routers exchange its packets: the border's own
+  /// stand-in link or, with namespaces, that of its router port process.
+  std::vector<WorkerSpec> uplinks;
+  /// With namespaces: the source address of this machine's launcher and supervisor.
+  Ipv4Address fabric_address;
   std::vector<std::uint32_t> agent_by_host;
   std::vector<std::uint32_t> vm_worker_by_host;
   /// The addresses that this machine's rack switch provides.

@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "sim/standin/processes/device_names.h"
 #include "sim/standin/traffic/address_plan.h"
 #include "state/resources/underlay.h"
 
@@ -43,14 +44,20 @@ proto::Gateway make_gateway(const Plan& plan, std::uint32_t index, std::size_t f
 proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
   const Plan& plan = context.plan;
   const PlannedVm& planned = plan.vms[index];
-  const std::uint32_t worker = context.layout.vm_worker_by_host[plan.vms[planned.initial_vm].host];
+  const std::uint32_t worker = context.get_vm_worker_index(index);
   proto::Vm vm;
   vm.set_name(get_vm_name(index));
   vm.set_gateway(plan.gateways[planned.gateway].name);
   vm.set_host(get_host_name(planned.host));
   vm.set_address(planned.private_address);
-  vm.set_interface(
-      fmt::format("udp:{}/{}", to_string(context.layout.vm_workers[worker].endpoint), index));
+  switch (context.settings.packet_path) {
+    case PacketPath::Datagram:
+      vm.set_interface(
+          fmt::format("udp:{}/{}", to_string(context.layout.vm_workers[worker].endpoint), index));
+      break;
+    case PacketPath::Tap:
+      vm.set_interface(get_guest_device_name(index));
+  }
   return vm;
 }
 

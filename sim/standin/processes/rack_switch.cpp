@@ -47,17 +47,19 @@ void wait_until_readable(int descriptor) {
 
 }  // namespace
 
-Result<std::unique_ptr<RackSwitch>> RackSwitch::start(const RunContext& context) {
+Result<std::unique_ptr<RackSwitch>> RackSwitch::start(const RunContext& context,
+                                                      const dev::NetworkNamespace* fabric) {
   std::unique_ptr<RackSwitch> rack_switch(new RackSwitch(context.settings));
-  BLOCKNAT_RETURN_IF_ERROR(rack_switch->open_device(context.layout));
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      mtu, find_interface(rack_switch->get_machine_address(context.settings.machine_index))
+               .and_then(query_interface_mtu));
+  const auto open_device = [&] { return rack_switch->open_device(context.layout, mtu); };
+  BLOCKNAT_RETURN_IF_ERROR(fabric != nullptr ? fabric->call_inside(open_device) : open_device());
   BLOCKNAT_RETURN_IF_ERROR(rack_switch->start_threads());
   return rack_switch;
 }
 
-Status RackSwitch::open_device(const Layout& layout) {
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      mtu,
-      find_interface(get_machine_address(settings_.machine_index)).and_then(query_interface_mtu));
+Status RackSwitch::open_device(const Layout& layout, unsigned mtu) {
   if (if_nametoindex(kDeviceName) != 0) {
     return make_error("interface {} exists: another run uses --rack-network on this machine",
                       kDeviceName);

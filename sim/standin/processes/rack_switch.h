@@ -3,6 +3,7 @@
 #include <memory>
 #include <thread>
 
+#include "dev/network_namespace.h"
 #include "io/device/tun_port.h"
 #include "sim/standin/processes/rack_trunk.h"
 #include "sim/standin/processes/run_context.h"
@@ -17,13 +18,14 @@ namespace blocknat::sim {
 /// its addresses and its route, disappears when the switch is destroyed or the process dies.
 class RackSwitch {
  public:
-  /// Requires CAP_NET_ADMIN.
-  static Result<std::unique_ptr<RackSwitch>> start(const RunContext& context);
+  /// Requires CAP_NET_ADMIN. The device is created in `fabric`, unless that is null.
+  static Result<std::unique_ptr<RackSwitch>> start(const RunContext& context,
+                                                   const dev::NetworkNamespace* fabric);
 
  private:
   explicit RackSwitch(const RunSettings& settings) : settings_(settings) {}
 
-  Status open_device(const Layout& layout);
+  Status open_device(const Layout& layout, unsigned mtu);
   Status start_threads();
   void run_sender(const std::stop_token& stop_token, TunPort& queue, RackTrunk trunk) const;
   /// Returns true if `queue` is empty.

@@ -4,14 +4,40 @@
 #include "io/file.h"
 #include "sim/standin/processes/json_codec.h"
 #include "sim/standin/scenario/scenario_parser.h"
+#include "sim/standin/traffic/address_plan.h"
 
 namespace blocknat::sim {
+namespace {
+
+/// The peers have no control plane, and route by address: each VM needs a private address and a
+/// public one of its own. Without a NAT, the two are the same.
+Status adapt_plan_to_peer(const RunSettings& settings, Plan& plan) {
+  if (plan.vms.size() != plan.gateways.size() || plan.scenario.border_count != 1 ||
+      !plan.faults.empty()) {
+    return make_error(
+        "--nat={} requires a scenario with one border, one VM per tenant and no faults",
+        kNatNames[static_cast<int>(settings.nat)]);
+  }
+  for (std::uint32_t index = 0; index < plan.vms.size(); ++index) {
+    PlannedVm& vm = plan.vms[index];
+    vm.private_address =
+        settings.nat == NatKind::None
+            ? get_public_address(plan.gateways[vm.gateway].addresses.front()).get_value()
+            : vm.private_address + index;
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<RunContext> make_run_context(RunSettings settings) {
   BLOCKNAT_ASSIGN_OR_RETURN(scenario,
                             parse_scenario(settings.scenario_text, settings.scenario_path));
   scale_rates(scenario, settings.rate_scale);
   BLOCKNAT_ASSIGN_OR_RETURN(plan, make_plan(std::move(scenario)));
+  if (settings.nat != NatKind::Blocknat) {
+    BLOCKNAT_RETURN_IF_ERROR(adapt_plan_to_peer(settings, plan));
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(layout, make_layout(settings, plan));
   return RunContext{std::move(settings), std::move(plan), std::move(layout)};
 }
@@ -25,9 +51,9 @@ Result<RunContext> read_run_context(const std::filesystem::path& settings_path) 
 }
 
 std::uint64_t compute_fingerprint(RunSettings settings) {
-  constexpr std::uint64_t kMessageVersion = 1;
+  constexpr std::uint64_t kMessageVersion = 2;
   settings.scenario_path = settings.work_directory = settings.credentials_directory = "";
-  settings.machine_index = 0;
+  settings.machine_index = settings.launcher_id = 0;
   return hash_bytes(encode_json(settings), kMessageVersion);
 }
 

@@ -12,6 +12,11 @@ struct RunContext {
   Plan plan;
   Layout layout;
 
+  /// A replacement stays in its predecessor's worker.
+  std::uint32_t get_vm_worker_index(std::uint32_t vm) const {
+    return layout.vm_worker_by_host[plan.vms[plan.vms[vm].initial_vm].host];
+  }
+
   /// Returns the file with which API clients find the run's cluster.
   std::filesystem::path get_client_context_path() const {
     return std::filesystem::path(settings.work_directory) / "context.yaml";

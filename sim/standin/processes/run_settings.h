@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/describe/class.hpp>
+#include <boost/describe/enum.hpp>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -10,19 +11,43 @@ namespace blocknat::sim {
 /// Behind rack switches, machine N has the Nth /24 of RunSettings::rack_network.
 inline constexpr std::uint32_t kRackAddressCount = 256;
 
+/// How packets reach the daemons.
+enum class PacketPath : std::uint8_t {
+  /// Inside UDP datagrams, on the stand-in link.
+  Datagram,
+  /// On network devices, with a namespace per host and border, and a TAP device per VM.
+  Tap
+};
+BOOST_DESCRIBE_ENUM(PacketPath, Datagram, Tap)
+
+/// What translates the packets. All but the first are for comparison, and start no daemon.
+enum class NatKind : std::uint8_t { Blocknat, Nftables, NftablesVxlan, None };
+BOOST_DESCRIBE_ENUM(NatKind, Blocknat, Nftables, NftablesVxlan, None)
+
+/// The values of --packet-path and --nat, in the order of the enumerators.
+inline const std::vector<std::string> kPacketPathNames{"datagram", "tap"};
+inline const std::vector<std::string> kNatNames{"blocknat", "nftables", "nftables-vxlan", "none"};
+
 /// The inputs of a run. The launcher writes them to a file, from which each of its child
 /// processes derives the same plan and layout.
 struct RunSettings {
   std::string scenario_path;
   std::string scenario_text;
   double rate_scale = 1;
+  PacketPath packet_path = PacketPath::Datagram;
+  NatKind nat = NatKind::Blocknat;
+  /// Empty: the directory of this program.
+  std::string daemon_directory;
   std::uint32_t hosts_per_process = 1;
   /// 0 derives the count from the offered rate.
   std::uint32_t vm_worker_count = 0;
   std::uint32_t internet_worker_count = 0;
   /// The minimum time between the steps of a busy worker.
   std::uint32_t batch_interval_us = 300;
-  bool uses_shared_memory = true;
+  /// The minimum time between the interrupts of a busy network device.
+  std::uint32_t interrupt_interval_us = 50;
+  /// The launcher's process ID, which makes the names of the run's devices unique on the machine.
+  std::uint32_t launcher_id = 0;
   /// The CPUs to divide among the processes of a run on one machine. Empty: no pinning.
   std::vector<int> pinned_cpus;
   /// If false, only a run that needs most of a large machine is pinned.
@@ -30,10 +55,10 @@ struct RunSettings {
   std::vector<std::string> agent_arguments;
   std::vector<std::string> border_arguments;
   std::vector<std::string> controller_arguments;
-  /// Empty for a run on one machine, which uses the /16 at `loopback_network`.
+  /// Empty for a run on one machine, which uses the /16 at `local_network`.
   std::vector<std::uint32_t> machine_addresses;
   std::uint32_t machine_index = 0;
-  std::uint32_t loopback_network = 0;
+  std::uint32_t local_network = 0;
   /// The first address of the /16 that rack switches route between the machines. 0: no switches.
   std::uint32_t rack_network = 0;
   /// The minimum time between the bundles that a busy rack switch sends to one machine.
@@ -44,13 +69,15 @@ struct RunSettings {
   bool compresses_bundles = false;
   std::string work_directory;
   std::string credentials_directory;
+
+  bool uses_namespaces() const { return packet_path != PacketPath::Datagram; }
 };
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,
-                       internet_worker_count, batch_interval_us, uses_shared_memory, pinned_cpus,
-                       requires_pinning, agent_arguments, border_arguments, controller_arguments,
-                       machine_addresses, machine_index, loopback_network, rack_network,
-                       switch_interval_us, compresses_bundles, work_directory,
-                       credentials_directory))
+                       internet_worker_count, batch_interval_us, packet_path, nat, daemon_directory,
+                       interrupt_interval_us, launcher_id, pinned_cpus, requires_pinning,
+                       agent_arguments, border_arguments, controller_arguments, machine_addresses,
+                       machine_index, local_network, rack_network, switch_interval_us,
+                       compresses_bundles, work_directory, credentials_directory))
 
 }  // namespace blocknat::sim

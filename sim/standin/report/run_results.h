@@ -15,13 +15,20 @@ struct ResourceUsage {
   double cpu_seconds = 0;
   /// Of the largest process.
   std::uint64_t max_rss_bytes = 0;
+  /// The parts of `cpu_seconds` in the receive threads of network devices, and in reads and writes
+  /// of the guests' TAP devices.
+  double receive_seconds = 0;
+  double guest_port_seconds = 0;
 
   void add_usage(const ResourceUsage& other) {
     cpu_seconds += other.cpu_seconds;
+    receive_seconds += other.receive_seconds;
+    guest_port_seconds += other.guest_port_seconds;
     max_rss_bytes = std::max(max_rss_bytes, other.max_rss_bytes);
   }
 };
-BOOST_DESCRIBE_STRUCT(ResourceUsage, (), (cpu_seconds, max_rss_bytes))
+BOOST_DESCRIBE_STRUCT(ResourceUsage, (),
+                      (cpu_seconds, max_rss_bytes, receive_seconds, guest_port_seconds))
 
 /// Keyed by "agent", "border", "controller", "store" or "simulator".
 using UsageByKind = std::map<std::string, ResourceUsage>;
@@ -57,6 +64,8 @@ struct RunResults {
   TableObservations tables;
   UsageByKind usage;
   std::uint64_t peak_live_connections = 0;
+  std::string packet_path;
+  std::string nat;
   std::uint32_t hosts_per_process = 1;
   std::uint32_t machine_count = 1;
   std::vector<TimelineSample> timeline;

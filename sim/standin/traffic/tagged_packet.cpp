@@ -31,6 +31,7 @@ constexpr std::size_t kDnsHeaderSize = 12;
 constexpr std::uint32_t kDnsQueryFlags = 0x0100;
 constexpr std::uint32_t kDnsResponseFlags = 0x8180;
 constexpr std::array<std::uint8_t, 4> kProtocolNumbers{6, 17, 1, 17};
+constexpr std::array<std::uint16_t, 4> kChecksumOffsets{16, 6, 2, 6};
 constexpr std::uint8_t kEchoReply = 0;
 constexpr std::uint8_t kUnreachable = 3;
 constexpr std::uint8_t kEchoRequest = 8;
@@ -166,7 +167,6 @@ void encode_transport(const Packet& packet, std::uint8_t* output, std::size_t si
     writer.write_tag(packet.tag);
     writer.write_filler(size - get_tag_offset(packet.protocol) - sizeof(FlowTag));
   }
-  constexpr std::array<std::size_t, 4> kChecksumOffsets{16, 6, 2, 6};
   const std::uint16_t checksum =
       finish_checksum(writer.get_sum() + sum_pseudo_header(packet, size));
   boost::endian::store_little_u16(output + kChecksumOffsets[static_cast<int>(packet.protocol)],
@@ -287,6 +287,27 @@ void encode_packet(const Packet& packet, std::uint8_t* output) {
   writer.write_big_endian(packet.destination.address.get_value());
   boost::endian::store_little_u16(output + 10, finish_checksum(writer.get_sum()));
   encode_transport(packet, output + kIpHeaderSize, size - kIpHeaderSize);
+}
+
+std::optional<ChecksumPosition> defer_checksum(const Packet& packet, std::uint8_t* bytes) {
+  if (packet.protocol == Protocol::Icmp) {
+    return std::nullopt;
+  }
+  const ChecksumPosition position{kIpHeaderSize,
+                                  kChecksumOffsets[static_cast<int>(packet.protocol)]};
+  boost::endian::store_little_u16(
+      bytes + position.start + position.offset,
+      ~finish_checksum(sum_pseudo_header(packet, get_encoded_size(packet) - kIpHeaderSize)));
+  return position;
+}
+
+void finish_deferred_checksum(std::span<std::uint8_t> bytes, ChecksumPosition position) {
+  const std::size_t field_offset = position.start + position.offset;
+  if (field_offset + 2 <= bytes.size()) {
+    const std::uint16_t checksum =
+        finish_checksum(sum_words(&bytes[position.start], bytes.size() - position.start));
+    boost::endian::store_little_u16(&bytes[field_offset], checksum == 0 ? 0xffff : checksum);
+  }
 }
 
 void decode_packet(std::span<const std::uint8_t> bytes, Packet& packet) {

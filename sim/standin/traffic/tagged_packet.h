@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -86,6 +87,19 @@ std::size_t get_encoded_size(const Packet& packet);
 
 /// Writes `get_encoded_size(packet)` bytes, at most 1,500, with valid checksums to `output`.
 void encode_packet(const Packet& packet, std::uint8_t* output);
+
+/// Where a device finishes a checksum: it sums from `start`, and writes `offset` bytes after that.
+struct ChecksumPosition {
+  std::uint16_t start = 0;
+  std::uint16_t offset = 0;
+};
+
+/// Replaces the checksum of an encoded TCP or UDP `packet` with the sum of its pseudo-header, as a
+/// sender with checksum offload does. Leaves an ICMP packet as it is.
+std::optional<ChecksumPosition> defer_checksum(const Packet& packet, std::uint8_t* bytes);
+
+/// Does a device's part of checksum offload, unless `position` is outside `bytes`.
+void finish_deferred_checksum(std::span<std::uint8_t> bytes, ChecksumPosition position);
 
 /// Decodes `bytes` into `packet`, verifying the checksums and every payload byte.
 void decode_packet(std::span<const std::uint8_t> bytes, Packet& packet);

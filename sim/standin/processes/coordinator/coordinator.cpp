@@ -21,32 +21,54 @@ class Coordinator {
  public:
   Coordinator(EventLoop& loop, const RunContext& context, ParticipantGroup& participants)
       : loop_(loop), context_(context), plan_(context.plan), participants_(participants) {
+    results_.packet_path = kPacketPathNames[static_cast<int>(context.settings.packet_path)];
+    results_.nat = kNatNames[static_cast<int>(context.settings.nat)];
     results_.hosts_per_process = context.settings.hosts_per_process;
     results_.machine_count = context.layout.machine_count;
   }
 
   Result<RunResults> run_scenario() {
     BLOCKNAT_RETURN_IF_ERROR(participants_.accept_participants());
-    BLOCKNAT_ASSIGN_OR_RETURN(api_client, start_cluster());
-    start_time_ = get_monotonic_time() + kStartDelay;
-    participants_.send_command({.type = CommandType::StartTraffic,
-                                .start_time_ns = start_time_.time_since_epoch().count()});
-    TableMonitor monitor(context_, start_time_);
-    FaultScheduler faults(context_, participants_, monitor, api_client);
-    BLOCKNAT_RETURN_IF_ERROR(run_traffic(faults, monitor));
-    results_.failures = faults.list_missed_faults();
-
-    fmt::print(stderr, "waiting for the last replies, then auditing the nodes' tables\n");
-    BLOCKNAT_RETURN_IF_ERROR(participants_.wait_until_done(
-        ParticipantKind::VmWorker, get_drain_timeout(plan_.scenario) + kStepTimeout, "the VMs"));
-    monitor.request_final_audit();
-    BLOCKNAT_RETURN_IF_ERROR(poll_until([&] { return monitor.is_finished(); }));
-    results_.tables = monitor.get_observations();
+    BLOCKNAT_RETURN_IF_ERROR(context_.settings.nat == NatKind::Blocknat ? run_cluster()
+                                                                        : run_peer());
     BLOCKNAT_RETURN_IF_ERROR(participants_.collect_results(results_));
     return results_;
   }
 
  private:
+  Status run_cluster() {
+    BLOCKNAT_ASSIGN_OR_RETURN(api_client, start_cluster());
+    start_traffic();
+    TableMonitor monitor(context_, start_time_);
+    FaultScheduler faults(context_, participants_, monitor, api_client);
+    BLOCKNAT_RETURN_IF_ERROR(run_traffic([&](Duration run_time) {
+      if (run_time >= plan_.scenario.warmup) {
+        faults.advance_time(run_time);
+      }
+      record_progress(run_time, monitor.get_lease_count());
+      return faults.is_busy();
+    }));
+    results_.failures = faults.list_missed_faults();
+    monitor.request_final_audit();
+    BLOCKNAT_RETURN_IF_ERROR(poll_until([&] { return monitor.is_finished(); }));
+    results_.tables = monitor.get_observations();
+    return {};
+  }
+
+  Status run_peer() {
+    start_traffic();
+    return run_traffic([this](Duration run_time) {
+      record_progress(run_time, /*lease_count=*/0);
+      return false;
+    });
+  }
+
+  void start_traffic() {
+    start_time_ = get_monotonic_time() + kStartDelay;
+    participants_.send_command({.type = CommandType::StartTraffic,
+                                .start_time_ns = start_time_.time_since_epoch().count()});
+  }
+
   Result<api::ApiClient> start_cluster() {
     const Layout& layout = context_.layout;
     BLOCKNAT_RETURN_IF_ERROR(start_nodes(CommandType::StartControllers,
@@ -77,16 +99,14 @@ class Coordinator {
     return {};
   }
 
-  Status run_traffic(FaultScheduler& faults, const TableMonitor& monitor) {
+  /// Calls `step` at short intervals. The run continues past its end while that returns true.
+  Status run_traffic(const std::function<bool(Duration run_time)>& step) {
     UsageMeter own_usage;
     const auto run_until_time = [&](Duration end_time) {
       return poll_until([&] {
         const Duration run_time = get_monotonic_time() - start_time_;
-        if (run_time >= plan_.scenario.warmup) {
-          faults.advance_time(run_time);
-        }
-        record_progress(run_time, monitor.get_lease_count());
-        return run_time >= end_time && (end_time < plan_.get_end_time() || !faults.is_busy());
+        const bool is_busy = step(run_time);
+        return run_time >= end_time && (end_time < plan_.get_end_time() || !is_busy);
       });
     };
     BLOCKNAT_RETURN_IF_ERROR(run_until_time(plan_.scenario.warmup));
@@ -94,7 +114,9 @@ class Coordinator {
     BLOCKNAT_RETURN_IF_ERROR(run_until_time(plan_.get_end_time() + kSampleDelay));
     own_usage.sample_process("simulator", getpid(), true);
     results_.usage = own_usage.get_usage();
-    return {};
+    fmt::print(stderr, "waiting for the last replies\n");
+    return participants_.wait_until_done(
+        ParticipantKind::VmWorker, get_drain_timeout(plan_.scenario) + kStepTimeout, "the VMs");
   }
 
   void record_progress(Duration run_time, std::uint64_t lease_count) {

@@ -21,15 +21,16 @@ InternetServers::Options make_server_options(const RunContext& context,
 }
 
 /// Connects a router, and the servers behind it, to the borders' stand-in links.
-class InternetWorker final : public TrafficWorker {
+class InternetWorker final : public TrafficWorker, private PacketSink {
  public:
   InternetWorker(const RunContext& context, std::uint32_t worker_index,
                  std::unique_ptr<DatagramSocket> socket)
-      : TrafficWorker(context, ParticipantKind::InternetWorker, std::move(socket)),
+      : TrafficWorker(context, ParticipantKind::InternetWorker, {socket->get_descriptor()}),
+        socket_(std::move(socket)),
         router_(context.layout.borders.size()),
         servers_(context.plan, make_server_options(context, worker_index), *this, statistics_) {
-    for (const launcher::NodeSpec& border : context.layout.borders) {
-      borders_.push_back(border.get_link_endpoint());
+    for (const WorkerSpec& uplink : context.layout.uplinks) {
+      borders_.push_back(uplink.endpoint);
     }
     statistics_.borders.resize(borders_.size());
   }
@@ -44,10 +45,18 @@ class InternetWorker final : public TrafficWorker {
     BorderCounts& counts = statistics_.borders[*border_index];
     ++counts.inbound;
     counts.inbound_probes += packet.tag.class_index == kProbeClassIndex ? 1 : 0;
-    append_packet(borders_[*border_index], 0, packet);
+    count_sent_packet();
+    encode_packet(packet, link::append_packet(bundler_, borders_[*border_index], 0,
+                                              get_encoded_size(packet)));
   }
 
-  void handle_datagram(const Datagram& datagram) override {
+  void flush_packets() override { bundler_.flush(); }
+
+  bool receive_packets() override {
+    return drain_socket(*socket_, [this](const Datagram& datagram) { handle_datagram(datagram); });
+  }
+
+  void handle_datagram(const Datagram& datagram) {
     const auto border = std::ranges::find(borders_, datagram.peer.address, &Endpoint::address);
     if (border == borders_.end()) {
       return;
@@ -98,6 +107,8 @@ class InternetWorker final : public TrafficWorker {
     return Duration::max();
   }
 
+  std::unique_ptr<DatagramSocket> socket_;
+  Bundler bundler_{*socket_};
   Router router_;
   InternetServers servers_;
   std::vector<Endpoint> borders_;
@@ -110,8 +121,7 @@ class InternetWorker final : public TrafficWorker {
 Result<int> run_internet_worker(const RunContext& context, std::uint32_t worker_index) {
   BLOCKNAT_ASSIGN_OR_RETURN(
       socket,
-      DatagramSocket::open({.local = context.layout.internet_workers.at(worker_index).endpoint,
-                            .uses_shared_memory = context.settings.uses_shared_memory}));
+      DatagramSocket::open({.local = context.layout.internet_workers.at(worker_index).endpoint}));
   return InternetWorker(context, worker_index, std::move(socket)).serve_coordinator();
 }
 

@@ -87,7 +87,7 @@ Status NodeFaults::update_nodes(const Nodes& nodes, RestartDisk disk) {
       BLOCKNAT_RETURN_IF_ERROR(update_link_rules(controller));
     }
   }
-  return {};
+  return fabric_faults_.apply_rules();
 }
 
 std::set<PeerKind> NodeFaults::list_partitioned_peers(const NodeSpec& node) const {
@@ -116,6 +116,9 @@ Status NodeFaults::update_process(const NodeSpec& node, RestartDisk disk) {
   };
   BLOCKNAT_ASSIGN_OR_RETURN(state, cluster_.get_node_state(node.name));
   if (has_action(FaultAction::Kill)) {
+    if (node.kind == launcher::NodeKind::Agent) {
+      return cluster_.power_off_node(node.name);
+    }
     return state == NodeState::Stopped ? Status{} : cluster_.kill_node(node.name);
   }
   if (state == NodeState::Stopped) {
@@ -150,14 +153,29 @@ Status NodeFaults::update_link_rules(const NodeSpec& node) {
       rules.push_back({other.address, 32, kPartition});
     }
   }
+  if (context_.settings.uses_namespaces() && node.kind != launcher::NodeKind::Controller) {
+    move_rules_to_fabric(node, rules);
+  }
   return write_link_faults(cluster_.get_link_faults_path(node), rules);
+}
+
+/// Leaves only the faults of control messages in `rules`.
+void NodeFaults::move_rules_to_fabric(const NodeSpec& node, std::vector<LinkFaultRule>& rules) {
+  const Layout& layout = context_.layout;
+  fabric_faults_.set_rules(node.address, rules);
+  if (node.kind == launcher::NodeKind::Border) {
+    fabric_faults_.set_rules(layout.uplinks[&node - layout.borders.data()].endpoint.address, rules);
+  }
+  for (LinkFaultRule& rule : rules) {
+    rule.fault = {.control_fraction = rule.fault.control_fraction};
+  }
 }
 
 void NodeFaults::add_partition_rules(const NodeSpec& node, PeerKind peer,
                                      std::vector<LinkFaultRule>& rules) const {
   if (peer == PeerKind::Host && context_.layout.machine_count == 1) {
     // The hosts have the upper half of the cluster's /16.
-    rules.push_back({Ipv4Address(context_.settings.loopback_network | 0x8000), 17, kPartition});
+    rules.push_back({Ipv4Address(context_.settings.local_network | 0x8000), 17, kPartition});
     return;
   }
   for (const Ipv4Address address : list_addresses(context_.layout, peer)) {

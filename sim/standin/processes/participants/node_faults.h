@@ -6,6 +6,7 @@
 
 #include "io/link_faults.h"
 #include "launcher/local_cluster.h"
+#include "sim/standin/processes/network/fabric_faults.h"
 #include "sim/standin/processes/run_context.h"
 
 namespace blocknat::sim {
@@ -36,11 +37,13 @@ class NodeFaults {
   Status update_nodes(const Nodes& nodes, RestartDisk disk);
   Status update_process(const launcher::NodeSpec& node, RestartDisk disk);
   Status update_link_rules(const launcher::NodeSpec& node);
+  void move_rules_to_fabric(const launcher::NodeSpec& node, std::vector<LinkFaultRule>& rules);
   void add_partition_rules(const launcher::NodeSpec& node, PeerKind peer,
                            std::vector<LinkFaultRule>& rules) const;
 
   const RunContext& context_;
   launcher::LocalCluster& cluster_;
+  FabricFaults fabric_faults_;
   std::map<std::size_t, Nodes> nodes_by_active_fault_;
 };
 

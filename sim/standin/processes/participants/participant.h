@@ -56,5 +56,6 @@ inline constexpr Duration kJoinTimeout = 180s;
 Result<int> run_supervisor(const RunContext& context);
 Result<int> run_vm_worker(const RunContext& context, std::uint32_t worker_index);
 Result<int> run_internet_worker(const RunContext& context, std::uint32_t worker_index);
+Result<int> run_router_port(const RunContext& context, std::uint32_t border_index);
 
 }  // namespace blocknat::sim

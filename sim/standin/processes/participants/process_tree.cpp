@@ -3,6 +3,7 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include "sim/standin/processes/network/peer_nat.h"
 #include "sim/standin/processes/participants/participant.h"
 
 namespace blocknat::sim {
@@ -11,6 +12,7 @@ namespace {
 constexpr const char* kSupervisorRole = "supervisor";
 constexpr const char* kVmRole = "vms";
 constexpr const char* kInternetRole = "internet";
+constexpr const char* kRouterPortRole = "router-port";
 
 }  // namespace
 
@@ -29,12 +31,13 @@ ProcessTree::~ProcessTree() {
 Status ProcessTree::start_processes(const RunContext& context) {
   const auto settings_path = std::filesystem::path(context.settings.work_directory) / "run.json";
   BLOCKNAT_RETURN_IF_ERROR(write_run_settings(context.settings, settings_path));
-  if (context.settings.rack_network != 0) {
-    BLOCKNAT_ASSIGN_OR_RETURN(rack_switch, RackSwitch::start(context));
-    rack_switch_ = std::move(rack_switch);
+  BLOCKNAT_RETURN_IF_ERROR(start_network(context));
+  std::vector workers_by_role{std::pair(kVmRole, &context.layout.vm_workers),
+                              std::pair(kInternetRole, &context.layout.internet_workers)};
+  if (network_) {
+    workers_by_role.emplace_back(kRouterPortRole, &context.layout.uplinks);
   }
-  for (const auto& [role, workers] : {std::pair(kVmRole, &context.layout.vm_workers),
-                                      std::pair(kInternetRole, &context.layout.internet_workers)}) {
+  for (const auto& [role, workers] : workers_by_role) {
     for (std::size_t index = 0; index < workers->size(); ++index) {
       if ((*workers)[index].is_local) {
         BLOCKNAT_RETURN_IF_ERROR(
@@ -43,6 +46,23 @@ Status ProcessTree::start_processes(const RunContext& context) {
     }
   }
   return start_process({}, kSupervisorRole, 0, settings_path);
+}
+
+Status ProcessTree::start_network(const RunContext& context) {
+  if (context.settings.uses_namespaces()) {
+    fmt::print(stderr, "creating network namespaces and devices\n");
+    BLOCKNAT_ASSIGN_OR_RETURN(network, RunNetwork::create(context));
+    network_ = std::move(network);
+    if (context.settings.nat != NatKind::Blocknat) {
+      BLOCKNAT_RETURN_IF_ERROR(configure_peer_nat(context, *network_));
+    }
+  }
+  if (context.settings.rack_network != 0) {
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        rack_switch, RackSwitch::start(context, network_ ? &network_->get_fabric() : nullptr));
+    rack_switch_ = std::move(rack_switch);
+  }
+  return network_ ? network_->get_fabric().enter() : Status{};
 }
 
 Status ProcessTree::start_process(std::vector<std::string> command, const std::string& role,
@@ -65,6 +85,9 @@ Result<int> run_child_process(const std::string& role, std::uint32_t index,
   BLOCKNAT_ASSIGN_OR_RETURN(context, read_run_context(settings_path));
   if (role == kVmRole) {
     return run_vm_worker(context, index);
+  }
+  if (role == kRouterPortRole) {
+    return run_router_port(context, index);
   }
   return role == kInternetRole ? run_internet_worker(context, index) : run_supervisor(context);
 }

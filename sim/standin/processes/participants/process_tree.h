@@ -6,6 +6,7 @@
 
 #include "io/child_process.h"
 #include "io/event_loop.h"
+#include "sim/standin/processes/network/run_network.h"
 #include "sim/standin/processes/rack_switch.h"
 #include "sim/standin/processes/run_context.h"
 
@@ -22,6 +23,7 @@ class ProcessTree {
   ProcessTree& operator=(const ProcessTree&) = delete;
   ~ProcessTree();
 
+  /// With namespaces, this moves the calling thread into the fabric.
   [[nodiscard]] Status start_processes(const RunContext& context);
 
  private:
@@ -30,11 +32,13 @@ class ProcessTree {
     std::unique_ptr<ReadWatcher> exit_watcher;
   };
 
+  Status start_network(const RunContext& context);
   Status start_process(std::vector<std::string> command, const std::string& role, std::size_t index,
                        const std::filesystem::path& settings_path);
 
   EventLoop& loop_;
   ExitHandler on_exit_;
+  std::optional<RunNetwork> network_;
   /// Runs on threads of this process. Null in a run without switches.
   std::unique_ptr<RackSwitch> rack_switch_;
   std::list<Child> children_;

@@ -2,6 +2,8 @@
 #include "io/file.h"
 #include "launcher/local_cluster.h"
 #include "sim/standin/processes/credentials.h"
+#include "sim/standin/processes/network/receive_threads.h"
+#include "sim/standin/processes/network/run_network.h"
 #include "sim/standin/processes/participants/node_faults.h"
 #include "sim/standin/processes/participants/participant.h"
 
@@ -13,6 +15,13 @@ using launcher::NodeSpec;
 
 constexpr Duration kReadyTimeout = 120s;
 constexpr Duration kHealthCheckInterval = 1s;
+
+const char* get_charged_kind(DeviceRole role) {
+  if (role == DeviceRole::FabricPort) {
+    return "simulator";
+  }
+  return role == DeviceRole::HostUnderlay ? "agent" : "border";
+}
 
 /// Runs this machine's daemons: it starts them, injects their faults and measures their cost.
 class Supervisor final : public Participant {
@@ -73,6 +82,10 @@ class Supervisor final : public Participant {
     for (const NodeSpec& node : cluster_.get_nodes()) {
       sample_node(node, is_measured);
     }
+    for (const ReceiveThread& thread : receive_threads_) {
+      usage_meter_.sample_receive_thread(get_charged_kind(thread.role), thread.thread_id,
+                                         is_measured);
+    }
     is_measuring_ = !is_measured;
     if (is_measuring_) {
       report_failure(faults_.save_old_disks());
@@ -103,20 +116,48 @@ class Supervisor final : public Participant {
 
   launcher::LocalCluster& cluster_;
   NodeFaults faults_;
+  std::vector<ReceiveThread> receive_threads_ = list_receive_threads(context_.settings);
   bool is_measuring_ = false;
   std::string last_error_;
 };
 
-launcher::ClusterOptions make_cluster_options(const RunContext& context) {
+/// Makes a border or an agent use the devices of its namespace, which is appended to `namespaces`.
+Status attach_to_namespace(const RunContext& context, NodeSpec& node,
+                           std::vector<dev::NetworkNamespace>& namespaces) {
+  BLOCKNAT_ASSIGN_OR_RETURN(network_namespace, open_node_namespace(context, node.name));
+  node.network_namespace = namespaces.emplace_back(std::move(network_namespace)).get_descriptor();
+  std::vector<std::string>& arguments = node.extra_arguments;
+  if (std::ranges::none_of(arguments, [](const std::string& argument) {
+        return argument == "--fast-path" || argument.starts_with("--fast-path=");
+      })) {
+    arguments.emplace_back("--fast-path=on");
+  }
+  if (node.kind == NodeKind::Border) {
+    arguments.insert(arguments.end(), {"--tun", kBorderTunName});
+  }
+  return {};
+}
+
+Result<launcher::ClusterOptions> make_cluster_options(
+    const RunContext& context, std::vector<dev::NetworkNamespace>& namespaces) {
   const Layout& layout = context.layout;
   launcher::ClusterOptions options;
   options.directory = context.settings.work_directory;
   options.authority_directory = get_authority_directory(context.settings.credentials_directory);
+  options.program_directory = context.settings.daemon_directory;
   for (const auto* nodes : {&layout.controllers, &layout.borders, &layout.agents}) {
     options.nodes.insert(options.nodes.end(), nodes->begin(), nodes->end());
   }
-  for (const WorkerSpec& worker : layout.internet_workers) {
-    options.router_endpoints.push_back(worker.endpoint);
+  if (!context.settings.uses_namespaces()) {
+    for (const WorkerSpec& worker : layout.internet_workers) {
+      options.router_endpoints.push_back(worker.endpoint);
+    }
+    return options;
+  }
+  for (NodeSpec& node : options.nodes) {
+    if (node.is_local && node.kind != NodeKind::Controller) {
+      BLOCKNAT_RETURN_IF_ERROR(attach_to_namespace(context, node, namespaces));
+    }
   }
   return options;
 }
@@ -124,7 +165,9 @@ launcher::ClusterOptions make_cluster_options(const RunContext& context) {
 }  // namespace
 
 Result<int> run_supervisor(const RunContext& context) {
-  BLOCKNAT_ASSIGN_OR_RETURN(cluster, launcher::LocalCluster::create(make_cluster_options(context)));
+  std::vector<dev::NetworkNamespace> namespaces;
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      cluster, make_cluster_options(context, namespaces).and_then(launcher::LocalCluster::create));
   BLOCKNAT_RETURN_IF_ERROR(
       write_file_durably(context.get_client_context_path(),
                          api::format_context({cluster->get_api_endpoints(),

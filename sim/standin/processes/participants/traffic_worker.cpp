@@ -3,17 +3,16 @@
 #include <poll.h>
 #include <sys/prctl.h>
 
+#include <boost/container/small_vector.hpp>
 #include <thread>
 
 #include "io/clock.h"
-#include "protocol/link.h"
 
 namespace blocknat::sim {
 namespace {
 
 constexpr Duration kPollInterval = 5ms;
 constexpr Duration kProgressInterval = 250ms;
-constexpr int kMaxReceiveBatchesPerStep = 128;
 constexpr Duration kTimerResolution = 1ms;
 /// Above this many packets per poll interval, a wake-up per datagram costs more than the packets
 /// do, so the worker sends once per batch interval. The added delay counts as set-up latency.
@@ -24,21 +23,15 @@ constexpr int kStepsPerBatch = 2;
 }  // namespace
 
 TrafficWorker::TrafficWorker(const RunContext& context, ParticipantKind kind,
-                             std::unique_ptr<DatagramSocket> socket)
-    : Participant(context, kind), socket_(std::move(socket)), bundler_(*socket_) {
+                             std::vector<int> descriptors)
+    : Participant(context, kind), descriptors_(std::move(descriptors)) {
   prctl(PR_SET_TIMERSLACK, 1000);
-}
-
-void TrafficWorker::append_packet(Endpoint destination, std::uint32_t port_number,
-                                  const Packet& packet) {
-  ++recent_packet_count_;
-  encode_packet(packet,
-                link::append_packet(bundler_, destination, port_number, get_encoded_size(packet)));
 }
 
 void TrafficWorker::run_step() {
   const MonotonicTime step_start_time = get_monotonic_time();
-  if (drain_socket()) {
+  const bool is_drained = receive_packets();
+  if (is_drained) {
     last_drain_time_ = step_start_time;
   }
   Duration timeout = kTimerResolution;
@@ -50,30 +43,17 @@ void TrafficWorker::run_step() {
     }
   }
   if (!is_paced_ || ++step_count_ % kStepsPerBatch == 0) {
-    bundler_.flush();
+    flush_packets();
   }
   if (step_start_time >= next_poll_time_) {
     next_poll_time_ = step_start_time + kPollInterval;
-    is_paced_ = std::exchange(recent_packet_count_, 0) > kPacingThreshold;
+    is_paced_ = std::exchange(recent_packet_count_, 0) > kPacingThreshold &&
+                context_.settings.batch_interval_us != 0;
     loop_.poll();
   }
-  if (timeout > 0s && !socket_->has_backlog()) {
+  if (timeout > 0s && is_drained) {
     wait_for_work(step_start_time, timeout);
   }
-}
-
-/// Returns true if the receive queue is empty. Receiving is cheaper than sending, so draining the
-/// queue before each flush makes bundles grow with the load.
-bool TrafficWorker::drain_socket() {
-  for (int batch = 0; batch < kMaxReceiveBatchesPerStep; ++batch) {
-    for (const Datagram& datagram : socket_->receive_datagrams()) {
-      handle_datagram(datagram);
-    }
-    if (!socket_->has_backlog()) {
-      return true;
-    }
-  }
-  return false;
 }
 
 void TrafficWorker::send_progress() {
@@ -91,15 +71,17 @@ void TrafficWorker::send_progress() {
 }
 
 void TrafficWorker::wait_for_work(MonotonicTime step_start_time, Duration timeout) {
-  if (is_paced_ || socket_->is_polling()) {
-    const Duration step_interval = context_.settings.batch_interval_us * 1us / kStepsPerBatch;
+  if (is_paced_) {
     std::this_thread::sleep_until(step_start_time +
-                                  std::max(step_interval, RingTransport::kMinPollInterval));
+                                  context_.settings.batch_interval_us * 1us / kStepsPerBatch);
     return;
   }
-  pollfd descriptor{.fd = socket_->get_descriptor(), .events = POLLIN};
+  boost::container::small_vector<pollfd, 4> requests;
+  for (const int descriptor : descriptors_) {
+    requests.push_back({.fd = descriptor, .events = POLLIN});
+  }
   const timespec interval{0, timeout.count()};
-  ppoll(&descriptor, 1, &interval, nullptr);
+  ppoll(requests.data(), requests.size(), &interval, nullptr);
 }
 
 }  // namespace blocknat::sim

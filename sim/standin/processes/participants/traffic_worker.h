@@ -1,37 +1,52 @@
 #pragma once
 
-#include <memory>
+#include <vector>
 
 #include "io/datagram/datagram_socket.h"
 #include "sim/standin/processes/participants/participant.h"
-#include "sim/standin/traffic/tagged_packet.h"
 
 namespace blocknat::sim {
 
-/// The base of a participant that exchanges packets over a stand-in link.
-class TrafficWorker : public Participant, protected PacketSink {
- protected:
-  TrafficWorker(const RunContext& context, ParticipantKind kind,
-                std::unique_ptr<DatagramSocket> socket);
+/// Passes queued datagrams to `handle_datagram`, and returns true if none is left. Receiving is
+/// cheaper than sending, so draining the queue before each flush makes bundles grow with the load.
+template <typename Handler>
+bool drain_socket(DatagramSocket& socket, Handler handle_datagram) {
+  constexpr int kMaxBatchCount = 128;
+  for (int batch = 0; batch < kMaxBatchCount; ++batch) {
+    for (const Datagram& datagram : socket.receive_datagrams()) {
+      handle_datagram(datagram);
+    }
+    if (!socket.has_backlog()) {
+      return true;
+    }
+  }
+  return false;
+}
 
-  virtual void handle_datagram(const Datagram& datagram) = 0;
+/// The base of a participant that receives and sends packets in paced batches.
+class TrafficWorker : public Participant {
+ protected:
+  /// One of `descriptors` is readable whenever packets are queued.
+  TrafficWorker(const RunContext& context, ParticipantKind kind, std::vector<int> descriptors);
+
+  /// Handles queued packets, and returns true if none is left.
+  virtual bool receive_packets() = 0;
+  virtual void flush_packets() = 0;
   /// Does the work that is due, and returns the run time at which more is due.
   virtual Duration advance_time(Duration run_time) = 0;
   virtual std::uint64_t get_live_count() const { return 0; }
 
-  void append_packet(Endpoint destination, std::uint32_t port_number, const Packet& packet);
-  /// Returns a time before which every datagram that arrived has been handled.
+  /// The rate of these calls decides whether the worker is paced.
+  void count_sent_packet() { ++recent_packet_count_; }
+  /// Returns a time before which every packet that arrived has been handled.
   MonotonicTime get_last_drain_time() const { return last_drain_time_; }
-
-  std::unique_ptr<DatagramSocket> socket_;
-  Bundler bundler_;
 
  private:
   void run_step() override;
-  bool drain_socket();
   void send_progress();
   void wait_for_work(MonotonicTime step_start_time, Duration timeout);
 
+  std::vector<int> descriptors_;
   MonotonicTime last_drain_time_;
   MonotonicTime next_poll_time_;
   Duration next_progress_time_{};

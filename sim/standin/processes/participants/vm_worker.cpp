@@ -1,4 +1,4 @@
-#include "protocol/link.h"
+#include "sim/standin/processes/participants/guest_ports.h"
 #include "sim/standin/processes/participants/traffic_worker.h"
 #include "sim/standin/traffic/vm_endpoints.h"
 
@@ -8,41 +8,54 @@ namespace {
 std::vector<bool> find_local_vms(const RunContext& context, std::uint32_t worker_index) {
   std::vector<bool> is_local_vm(context.plan.initial_vm_count);
   for (std::size_t vm = 0; vm < is_local_vm.size(); ++vm) {
-    is_local_vm[vm] = context.layout.vm_worker_by_host[context.plan.vms[vm].host] == worker_index;
+    is_local_vm[vm] = context.get_vm_worker_index(vm) == worker_index;
   }
   return is_local_vm;
 }
 
-/// Connects a share of the VMs to their agents' stand-in links.
-class VmWorker final : public TrafficWorker {
- public:
-  VmWorker(const RunContext& context, std::uint32_t worker_index,
-           std::unique_ptr<DatagramSocket> socket)
-      : TrafficWorker(context, ParticipantKind::VmWorker, std::move(socket)),
-        endpoints_(context.plan, find_local_vms(context, worker_index),
-                   combine_hashes(context.plan.scenario.seed, worker_index), *this, statistics_) {
-    for (const std::uint32_t agent : context.layout.agent_by_host) {
-      link_endpoint_by_host_.push_back(context.layout.agents[agent].get_link_endpoint());
-    }
+Result<std::unique_ptr<GuestPorts>> open_guest_ports(const RunContext& context,
+                                                     std::uint32_t worker_index) {
+  switch (context.settings.packet_path) {
+    case PacketPath::Tap:
+      return open_tap_ports(context, worker_index);
+    case PacketPath::Datagram:
+      break;
   }
+  return open_datagram_ports(context, worker_index);
+}
+
+/// Connects a share of the VMs to their hosts.
+class VmWorker final : public TrafficWorker, private PacketSink, private GuestPorts::Receiver {
+ public:
+  VmWorker(const RunContext& context, std::uint32_t worker_index, std::unique_ptr<GuestPorts> ports)
+      : TrafficWorker(context, ParticipantKind::VmWorker, {ports->get_descriptor()}),
+        ports_(std::move(ports)),
+        endpoints_(context.plan, find_local_vms(context, worker_index),
+                   combine_hashes(context.plan.scenario.seed, worker_index), *this, statistics_) {}
 
  private:
   void send_packet(const Packet& packet) override {
-    append_packet(link_endpoint_by_host_[context_.plan.vms[packet.tag.vm].host], packet.tag.vm,
-                  packet);
+    count_sent_packet();
+    ports_->send_packet(packet);
   }
 
-  void handle_datagram(const Datagram& datagram) override {
-    link::RecordReader reader(datagram.bytes);
-    for (link::Record record; reader.read_record(record);) {
-      if (record.kind == link::RecordKind::Packet) {
-        Delivery& delivery = batch_[batch_size_++];
-        delivery.vm = record.port_number;
-        decode_packet(record.packet, delivery.packet);
-      }
-      if (batch_size_ == kBatchSize) {
-        deliver_batch(get_run_time().value_or(0s));
-      }
+  void flush_packets() override { ports_->flush_packets(); }
+  bool receive_packets() override { return ports_->receive_packets(*this); }
+
+  void receive_packet(std::uint32_t vm, std::span<const std::uint8_t> bytes) override {
+    Delivery& delivery = batch_[batch_size_++];
+    delivery.vm = vm;
+    decode_packet(bytes, delivery.packet);
+    if (batch_size_ == kBatchSize) {
+      deliver_batch(get_run_time().value_or(0s));
+    }
+  }
+
+  void sample_usage(bool is_measured) override {
+    TrafficWorker::sample_usage(is_measured);
+    const Duration hypervisor_time = ports_->take_hypervisor_time();
+    if (is_measured) {
+      usage_meter_.charge_guest_ports(to_seconds(hypervisor_time));
     }
   }
 
@@ -67,8 +80,8 @@ class VmWorker final : public TrafficWorker {
 
   std::uint64_t get_live_count() const override { return endpoints_.get_live_count(); }
 
+  std::unique_ptr<GuestPorts> ports_;
   VmEndpoints endpoints_;
-  std::vector<Endpoint> link_endpoint_by_host_;
   std::array<Delivery, kBatchSize> batch_;
   std::size_t batch_size_ = 0;
   bool has_reported_finish_ = false;
@@ -77,10 +90,8 @@ class VmWorker final : public TrafficWorker {
 }  // namespace
 
 Result<int> run_vm_worker(const RunContext& context, std::uint32_t worker_index) {
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      socket, DatagramSocket::open({.local = context.layout.vm_workers.at(worker_index).endpoint,
-                                    .uses_shared_memory = context.settings.uses_shared_memory}));
-  return VmWorker(context, worker_index, std::move(socket)).serve_coordinator();
+  BLOCKNAT_ASSIGN_OR_RETURN(ports, open_guest_ports(context, worker_index));
+  return VmWorker(context, worker_index, std::move(ports)).serve_coordinator();
 }
 
 }  // namespace blocknat::sim

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "io/link_faults.h"
+
+namespace blocknat::sim {
+
+/// Partitions and packet loss as nftables rules in the fabric, which must be the calling thread's
+/// namespace. Unlike a daemon's own link faults, they also apply to what its kernel programs
+/// forward.
+class FabricFaults {
+ public:
+  /// Replaces the rules of the node at `address`. They take effect in apply_rules.
+  void set_rules(Ipv4Address address, std::span<const LinkFaultRule> rules);
+  [[nodiscard]] Status apply_rules();
+
+ private:
+  struct NodeRules {
+    std::string partitions;
+    std::string losses;
+
+    bool operator==(const NodeRules&) const = default;
+  };
+
+  std::map<Ipv4Address, NodeRules> rules_by_address_;
+  bool has_changes_ = false;
+};
+
+}  // namespace blocknat::sim

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "border/bfd/bfd_session.h"
+#include "dev/network_namespace.h"
+#include "protocol/link.h"
+
+namespace blocknat::sim {
+
+/// Stands in for BIRD on a border: it follows the daemon's two BFD sessions, and has a default
+/// route while the router is reachable.
+class RoutingDaemon {
+ public:
+  static Result<std::unique_ptr<RoutingDaemon>> start(dev::NetworkNamespace border_namespace);
+
+  /// Exchanges the BFD packets that are due, and returns what the border announces.
+  link::HelloState poll_sessions(MonotonicTime current_time);
+
+  [[nodiscard]] Status set_router_reachable(bool is_reachable);
+
+ private:
+  struct Neighbor {
+    Ipv4Address address;
+    link::HelloState announced_state;
+    border::BfdSession session{~address.get_value()};
+  };
+
+  explicit RoutingDaemon(dev::NetworkNamespace border_namespace);
+  Status open_socket();
+
+  dev::NetworkNamespace namespace_;
+  FileDescriptor socket_;
+  /// In ascending order of `announced_state`.
+  std::array<Neighbor, 2> neighbors_;
+  bool has_default_route_ = true;
+};
+
+}  // namespace blocknat::sim
