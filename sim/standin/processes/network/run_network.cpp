@@ -174,9 +174,9 @@ Status RunNetwork::configure_border(std::size_t border_index) const {
   std::string commands = format_underlay_commands(border, underlay) +
                          fmt::format(
                              "link set {0} up\n"
-                             "address add 192.0.2.2/30 dev {0}\n"
+                             "address add {2}/30 dev {0}\n"
                              "route add default via {1}\n",
-                             uplink, kUplinkNextHop) +
+                             uplink, kUplinkNextHop, to_string(kUplinkAddress)) +
                          format_neighbor_command(kUplinkNextHop, uplink);
   if (settings.nat == NatKind::Blocknat) {
     commands += fmt::format(

@@ -11,6 +11,8 @@ namespace blocknat::sim {
 /// The next hop of every host and border in the fabric, and of every border on its uplink.
 inline constexpr const char* kFabricNextHop = "169.254.0.1";
 inline constexpr const char* kUplinkNextHop = "192.0.2.1";
+/// Every border has this address on its uplink.
+inline constexpr Ipv4Address kUplinkAddress(192, 0, 2, 2);
 inline constexpr const char* kBorderTunName = "nat0";
 
 /// This machine's namespaces in a run on network devices. None has a route off the machine, and all

@@ -3,6 +3,7 @@
 #include "io/clock.h"
 #include "io/device/device_port.h"
 #include "io/device/interfaces.h"
+#include "packet/headers.h"
 #include "sim/standin/processes/device_names.h"
 #include "sim/standin/processes/network/routing_daemon.h"
 #include "sim/standin/processes/network/run_network.h"
@@ -77,6 +78,13 @@ class RouterPort final : public TrafficWorker {
     const std::vector<WorkerSpec>& workers = context_.layout.internet_workers;
     for (int batch = 0; batch < kMaxBatchCount; ++batch) {
       for (const std::span<std::uint8_t> packet : port_.receive_packets()) {
+        // The border measures loss with packets to its own address.
+        if (packet.size() >= sizeof(Ipv4Header) &&
+            view_header<Ipv4Header>(packet.data()).destination.get() ==
+                kUplinkAddress.get_value()) {
+          port_.send_packets({&packet, 1});
+          continue;
+        }
         const Endpoint worker = workers[hash_public_tuple(packet) % workers.size()].endpoint;
         std::ranges::copy(packet, link::append_packet(bundler_, worker, 0, packet.size()));
       }
