@@ -104,6 +104,18 @@ TEST(TrafficTest, StoppedHostsOfferNothingAndBreakNoPromise) {
   }
 }
 
+TEST(TrafficTest, FlowsMustSurviveTheCrashOfTheirAgent) {
+  TestNetwork network(make_traffic("lifetime: {median: 3s}, exchange_interval: 100ms") +
+                      "faults: [{at: 2s, for: 1s, target: host, count: all, action: crash}]");
+  network.inbound_filter = [&](Delivery& delivery) {
+    if (network.current_time >= 2s && network.current_time < 3s) {
+      delivery.packet.kind = PacketKind::Rejection;
+    }
+    return true;
+  };
+  EXPECT_GT(network.run_scenario().violations.counts.broken_flows, 100);
+}
+
 TEST(ArrivalProcessTest, OffersTheRateOnlyInsideBurstWindows) {
   const Plan plan = make_test_plan(make_traffic("start: 1s, burst: {every: 4s, for: 1s}"));
   ArrivalProcess arrivals(plan, 0, std::vector<bool>(plan.initial_vm_count, true), 1);

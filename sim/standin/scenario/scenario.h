@@ -80,7 +80,10 @@ struct TrafficClass {
 };
 
 enum class FaultAction : std::uint8_t {
+  /// The machine stops, and loses its memory.
   Kill,
+  /// Only the daemon stops. Its kernel programs, its tables and a host's VMs continue.
+  Crash,
   Pause,
   Partition,
   DropUpdates,

@@ -297,9 +297,9 @@ void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& 
 Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::string& file_name) {
   Fault fault{.location = fmt::format("{}:{}", file_name, node.get_line())};
   const ConfigNode& action = node.at("action");
-  fault.action =
-      static_cast<FaultAction>(action.as_choice({"kill", "pause", "partition", "drop_updates",
-                                                 "drop_packets", "move_address", "replace_vms"}));
+  fault.action = static_cast<FaultAction>(
+      action.as_choice({"kill", "crash", "pause", "partition", "drop_updates", "drop_packets",
+                        "move_address", "replace_vms"}));
   fault.description = action.as_string();
   check_fault_keys(node, fault.action);
   fault.start = decode_duration(node.at("at"));

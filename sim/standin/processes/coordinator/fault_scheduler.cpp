@@ -16,7 +16,8 @@ bool changes_resources(const Fault& fault) {
 }
 
 bool makes_unavailable(const Fault& fault) {
-  return fault.action == FaultAction::Kill || fault.action == FaultAction::Pause ||
+  return fault.action == FaultAction::Kill || fault.action == FaultAction::Crash ||
+         fault.action == FaultAction::Pause ||
          (fault.action == FaultAction::DropUpdates && fault.fraction == 1) ||
          std::ranges::find(fault.peers, PeerKind::Controller) != fault.peers.end();
 }

@@ -116,9 +116,9 @@ Status NodeFaults::update_process(const NodeSpec& node, RestartDisk disk) {
   };
   BLOCKNAT_ASSIGN_OR_RETURN(state, cluster_.get_node_state(node.name));
   if (has_action(FaultAction::Kill)) {
-    if (node.kind == launcher::NodeKind::Agent) {
-      return cluster_.power_off_node(node.name);
-    }
+    return cluster_.power_off_node(node.name);
+  }
+  if (has_action(FaultAction::Crash)) {
     return state == NodeState::Stopped ? Status{} : cluster_.kill_node(node.name);
   }
   if (state == NodeState::Stopped) {
