@@ -52,7 +52,10 @@ def test_promises_hold_through_every_fault_action(tmp_path):
 @needs_namespaces
 @pytest.mark.parametrize("fault", ["action: partition, from: [router]", "action: drop_packets, fraction: 0.5"])
 def test_network_faults_reach_packets_that_the_kernel_forwards(tmp_path, fault):
-    path = write_scenario(tmp_path, SMALL_SCENARIO + f"faults: [{{at: 0s, for: 500ms, target: border, {fault}}}]\n")
+    # P4 does not cover the only border's link, so the gap has no limit here.
+    path = write_scenario(tmp_path, SMALL_SCENARIO.replace("duration: 2s", "duration: 4s") +
+                          f"faults: [{{at: 0s, for: 2s, target: border, {fault}}}]\n"
+                          "expect_cluster: {max_reply_gap: 1m}\n")
     report = run_scenario(path, tmp_path, "--packet-path", "tap")
 
     assert report["events"]["probe_replies_lost"] >= 50

@@ -70,11 +70,16 @@ link::HelloState RoutingDaemon::poll_sessions(MonotonicTime current_time) {
 }
 
 Status RoutingDaemon::set_router_reachable(bool is_reachable) {
-  if (std::exchange(has_default_route_, is_reachable) == is_reachable) {
-    return {};
+  if (route_change_.valid()) {
+    return route_change_.wait_for(0s) == std::future_status::ready ? route_change_.get() : Status{};
   }
-  return namespace_.run_ip_commands(
-      fmt::format("route {} default via {}\n", is_reachable ? "add" : "delete", kUplinkNextHop));
+  if (std::exchange(has_default_route_, is_reachable) != is_reachable) {
+    route_change_ = std::async(std::launch::async, [this, is_reachable] {
+      return namespace_.run_ip_commands(fmt::format(
+          "route {} default via {}\n", is_reachable ? "add" : "delete", kUplinkNextHop));
+    });
+  }
+  return {};
 }
 
 }  // namespace blocknat::sim

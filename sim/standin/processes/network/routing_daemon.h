@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <future>
 #include <memory>
 
 #include "border/bfd/bfd_session.h"
@@ -18,6 +19,8 @@ class RoutingDaemon {
   /// Exchanges the BFD packets that are due, and returns what the border announces.
   link::HelloState poll_sessions(MonotonicTime current_time);
 
+  /// Starts to add or delete the route, unless an earlier change is still in progress. It never
+  /// blocks, because netlink may. Returns the error of an earlier change.
   [[nodiscard]] Status set_router_reachable(bool is_reachable);
 
  private:
@@ -35,6 +38,7 @@ class RoutingDaemon {
   /// In ascending order of `announced_state`.
   std::array<Neighbor, 2> neighbors_;
   bool has_default_route_ = true;
+  std::future<Status> route_change_;
 };
 
 }  // namespace blocknat::sim
