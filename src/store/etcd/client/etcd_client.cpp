@@ -1,9 +1,8 @@
 #include "store/etcd/client/etcd_client.h"
 
+#include <grpcpp/generic/generic_stub.h>
 #include <grpcpp/grpcpp.h>
-#include <grpcpp/impl/codegen/client_unary_call.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
-#include <grpcpp/support/sync_stream.h>
 
 #include "base/default_ports.h"
 #include "io/file.h"
@@ -14,10 +13,33 @@ namespace blocknat::store {
 namespace {
 
 using google::protobuf::MessageLite;
-using grpc::internal::RpcMethod;
 
 /// Extends the timeout of a request, for a throughput of at least 5 MB/s.
 constexpr Duration kTimeoutPerByte = 200ns;
+
+/// Runs the asynchronous operations of one call, one at a time.
+class OperationQueue {
+ public:
+  OperationQueue() = default;
+  OperationQueue(const OperationQueue&) = delete;
+  OperationQueue& operator=(const OperationQueue&) = delete;
+  ~OperationQueue() {
+    queue_.Shutdown();
+    wait_for_operation();
+  }
+
+  grpc::CompletionQueue* get_queue() { return &queue_; }
+  void* get_tag() { return this; }
+  /// Returns whether the operation that was started last has succeeded.
+  bool wait_for_operation() {
+    void* tag = nullptr;
+    bool is_success = false;
+    return queue_.Next(&tag, &is_success) && is_success;
+  }
+
+ private:
+  grpc::CompletionQueue queue_;
+};
 
 Status call_method(const EtcdClient& client, const char* method, const MessageLite& request,
                    MessageLite& response) {
@@ -28,12 +50,17 @@ Status call_method(const EtcdClient& client, const char* method, const MessageLi
   }
   BLOCKNAT_ASSIGN_OR_RETURN(channel, client.connection->get_channel());
   const Duration timeout = client.timeout + request.ByteSizeLong() * kTimeoutPerByte;
+  OperationQueue operations;
   grpc::ClientContext context;
   context.set_deadline(gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                                     gpr_time_from_nanos(timeout.count(), GPR_TIMESPAN)));
   const std::stop_callback cancellation(client.stop_token, [&] { context.TryCancel(); });
-  const grpc::Status status = grpc::internal::BlockingUnaryCall(
-      channel.get(), RpcMethod(method, RpcMethod::NORMAL_RPC), &context, request, &response);
+  const auto call = grpc::TemplatedGenericStub<MessageLite, MessageLite>(channel).PrepareUnaryCall(
+      &context, method, request, operations.get_queue());
+  call->StartCall();
+  grpc::Status status;
+  call->Finish(&response, &status, operations.get_tag());
+  operations.wait_for_operation();
   if (status.ok()) {
     return {};
   }
@@ -136,24 +163,32 @@ void EtcdClient::watch_key(const std::string& key,
   if (!channel) {
     return;
   }
+  OperationQueue operations;
   grpc::ClientContext context;
   const std::stop_callback cancellation(stop_token, [&] { context.TryCancel(); });
-  const std::unique_ptr<grpc::ClientReaderWriter<etcd::WatchRequest, etcd::WatchResponse>> stream(
-      grpc::internal::ClientReaderWriterFactory<etcd::WatchRequest, etcd::WatchResponse>::Create(
-          channel->get(), RpcMethod("/etcdserverpb.Watch/Watch", RpcMethod::BIDI_STREAMING),
-          &context));
+  const auto stream = grpc::TemplatedGenericStub<MessageLite, MessageLite>(*channel).PrepareCall(
+      &context, "/etcdserverpb.Watch/Watch", operations.get_queue());
   etcd::WatchRequest request;
   request.mutable_create()->set_key(key);
-  stream->Write(request);
   etcd::WatchResponse response;
-  while (stream->Read(&response) && !response.canceled() &&
-         response.header().cluster_id() == epoch) {
-    if (!response.events().empty()) {
-      on_value(response.events().rbegin()->kv().value());
+  const auto read_response = [&] {
+    stream->Read(&response, operations.get_tag());
+    return operations.wait_for_operation();
+  };
+  stream->StartCall(operations.get_tag());
+  if (operations.wait_for_operation()) {
+    stream->Write(request, operations.get_tag());
+    operations.wait_for_operation();
+    while (read_response() && !response.canceled() && response.header().cluster_id() == epoch) {
+      if (!response.events().empty()) {
+        on_value(response.events().rbegin()->kv().value());
+      }
     }
   }
   context.TryCancel();
-  stream->Finish();
+  grpc::Status status;
+  stream->Finish(&status, operations.get_tag());
+  operations.wait_for_operation();
 }
 
 Result<etcd::StatusResponse> EtcdClient::get_status() const {
