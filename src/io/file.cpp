@@ -79,7 +79,10 @@ Status ensure_directory(const std::filesystem::path& directory) {
 }
 
 Result<FileDescriptor> lock_file(const std::filesystem::path& path) {
-  BLOCKNAT_ASSIGN_OR_RETURN(file, open_file(path, O_RDWR | O_CREAT, 0600));
+  // On a read-only file system, a lock file that exists can still be locked.
+  const bool is_read_only = ::access(path.c_str(), W_OK) != 0 && errno == EROFS;
+  BLOCKNAT_ASSIGN_OR_RETURN(file,
+                            open_file(path, is_read_only ? O_RDONLY : O_RDWR | O_CREAT, 0600));
   if (::flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK ? make_error("{} is locked by another process", path.native())
                                 : make_system_error("cannot lock {}", path.native());

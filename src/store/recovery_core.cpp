@@ -15,6 +15,7 @@ constexpr Duration kOverrideTimeout = 3s;
 /// How long a voter without a quorum waits for an election before it stops for a cold start.
 constexpr Duration kQuorumLossTimeout = 1500ms;
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSaveRetryDelay = 2s;
 constexpr std::size_t kMaxRetryDoublings = 5;
 
 std::optional<LogPosition> get_position(const RecoveryStatus& status) {
@@ -99,7 +100,8 @@ void RecoveryCore::handle_member_failure(MonotonicTime current_time) {
 bool RecoveryCore::request_override(std::int64_t current_unix_ms, MonotonicTime current_time) {
   // An epoch counter advances by less than one a second, so this exceeds any that a lost disk held.
   const std::uint64_t clock_epoch = current_unix_ms / 1000 * kEpochStride;
-  if (!promise_epoch(draw_next_epoch(std::max(config_.promised_epoch, clock_epoch), random_))) {
+  if (!promise_epoch(draw_next_epoch(std::max(config_.promised_epoch, clock_epoch), random_),
+                     current_time)) {
     return false;
   }
   requests_override_ = true;
@@ -147,7 +149,7 @@ bool RecoveryCore::is_peer_joining(const std::string& peer_name) const {
 
 void RecoveryCore::reconcile(MonotonicTime current_time) {
   peers_.remove_silent_peers(current_time);
-  follow_newest_promise();
+  follow_newest_promise(current_time);
   switch (phase_) {
     case RecoveryStatus::STOPPED:
       reconcile_stopped(current_time);
@@ -173,7 +175,7 @@ void RecoveryCore::reconcile(MonotonicTime current_time) {
   }
 }
 
-void RecoveryCore::follow_newest_promise() {
+void RecoveryCore::follow_newest_promise(MonotonicTime current_time) {
   std::uint64_t newest_epoch = config_.promised_epoch;
   for (const auto& [name, peer] : peers_.get_reachable_peers()) {
     newest_epoch = std::max(newest_epoch, peer.status.promised_epoch());
@@ -183,11 +185,19 @@ void RecoveryCore::follow_newest_promise() {
   }
   if (newest_epoch > config_.promised_epoch) {
     stop_member();
-    promise_epoch(newest_epoch);
+    promise_epoch(newest_epoch, current_time);
+    config_.promised_epoch = newest_epoch;
+    is_established_ = false;
+  } else if (save_retry_time_ && current_time >= *save_retry_time_) {
+    promise_epoch(config_.promised_epoch, current_time);
   }
 }
 
 void RecoveryCore::reconcile_stopped(MonotonicTime current_time) {
+  if (save_retry_time_) {
+    wait_reason_ = "the promised epoch could not be saved: the disk is read-only or full";
+    return;
+  }
   if (current_time < retry_time_) {
     wait_reason_ = "the store member failed and will be started again";
     return;
@@ -244,8 +254,7 @@ Status RecoveryCore::check_proposal() const {
 
 void RecoveryCore::propose_cold_start(MonotonicTime current_time) {
   const std::uint64_t highest_epoch = std::max(config_.promised_epoch, log_position_->epoch);
-  if (!promise_epoch(draw_next_epoch(highest_epoch, random_))) {
-    wait_reason_ = "cold start: the promised epoch could not be saved";
+  if (!promise_epoch(draw_next_epoch(highest_epoch, random_), current_time)) {
     return;
   }
   enter_phase(RecoveryStatus::SEEDING);
@@ -309,12 +318,13 @@ void RecoveryCore::reconcile_voting(MonotonicTime current_time) {
   }
 }
 
-bool RecoveryCore::promise_epoch(std::uint64_t epoch) {
+bool RecoveryCore::promise_epoch(std::uint64_t epoch, MonotonicTime current_time) {
   if (!actions_.save_promise(epoch)) {
+    save_retry_time_ = current_time + kSaveRetryDelay;
     return false;
   }
-  config_.promised_epoch = epoch;
-  is_established_ = false;
+  save_retry_time_.reset();
+  is_established_ &= std::exchange(config_.promised_epoch, epoch) == epoch;
   return true;
 }
 
@@ -363,7 +373,7 @@ RecoveryStatus RecoveryCore::build_status(MonotonicTime current_time) const {
   status.set_round_token(get_round_token());
   // A controller whose member keeps failing must not make the others wait for its log.
   const bool is_failing = failure_count_ > 1 && current_time < retry_time_;
-  if (log_position_ && !is_failing &&
+  if (log_position_ && !is_failing && !save_retry_time_ &&
       (phase_ == RecoveryStatus::STOPPED || phase_ == RecoveryStatus::SEEDING)) {
     status.mutable_log_position()->set_epoch(log_position_->epoch);
     status.mutable_log_position()->set_term(log_position_->term);

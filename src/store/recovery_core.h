@@ -88,9 +88,10 @@ class RecoveryCore {
   void reconcile_stopped(MonotonicTime current_time);
   void reconcile_seeding(MonotonicTime current_time);
   void reconcile_voting(MonotonicTime current_time);
-  void follow_newest_promise();
+  void follow_newest_promise(MonotonicTime current_time);
   void propose_cold_start(MonotonicTime current_time);
-  bool promise_epoch(std::uint64_t epoch);
+  /// Changes the promised epoch only if it could be saved.
+  bool promise_epoch(std::uint64_t epoch, MonotonicTime current_time);
   void enter_phase(proto::RecoveryStatus::Phase phase);
   void begin_voting();
   void begin_stopping();
@@ -121,6 +122,9 @@ class RecoveryCore {
   std::optional<LogPosition> log_position_;
   bool has_quorum_ = false;
   bool is_established_ = false;
+  /// While set, the promised epoch may not be durable. The controller then uses the other members,
+  /// and counts as down in a cold start. It tries to save the promise again at this time.
+  std::optional<MonotonicTime> save_retry_time_;
   /// Not durable: a controller that returns much later must not repeat the override.
   bool requests_override_ = false;
   bool is_forced_ = false;
