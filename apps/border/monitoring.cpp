@@ -108,6 +108,15 @@ void collect_core_metrics(const BorderCore& core, MetricsWriter& metrics) {
                     core.has_controller(current_time) ? 1 : 0);
   metrics.add_gauge("blocknat_border_live_peers", "Other borders that are heard.",
                     static_cast<double>(core.count_live_peers(current_time)));
+  const proto::WitnessMarker& marker = core.get_state().get_witness_marker();
+  metrics.add_gauge("blocknat_border_witnesses",
+                    "Hosts that attest the fences, or 0 while that set is changing.",
+                    marker.settled() ? marker.witnesses_size() : 0);
+  metrics.add_gauge("blocknat_border_permit_seconds",
+                    "Time for which the border may forward without hearing a quorum again.",
+                    to_seconds(std::clamp(core.get_permit_deadline(), current_time,
+                                          current_time + kPermitDuration) -
+                               current_time));
   metrics.add_gauge("blocknat_border_relayed_hosts",
                     "Hosts that this border reaches only through another border.",
                     static_cast<double>(core.count_relayed_hosts()));

@@ -10,6 +10,10 @@ link::HelloState BorderNode::get_announced_state() const {
              : link::HelloState::Down;
 }
 
+bool BorderNode::is_forwarding() const {
+  return is_alive() && core_->is_forwarding() && get_time() < core_->get_permit_deadline();
+}
+
 bool BorderNode::is_unconfirmed() const {
   return !disk_.current.is_confirmed &&
          (!confirmed_head_ || core_->get_state().get_revision().is_before(*confirmed_head_));
@@ -37,8 +41,10 @@ void BorderNode::start_process(DiskState disk_state) {
   session_id_ = get_world().random() | 1;
   boot_id_ = get_world().random() | 1;
   confirmed_head_.reset();
-  core_.emplace(border::BorderConfig{.name = get_name(), .boot_id = boot_id_},
-                disk_.current.state_file, static_cast<BorderOutputs&>(*this), get_time());
+  core_.emplace(
+      border::BorderConfig{
+          .name = get_name(), .boot_id = boot_id_, .permit_duration = get_world().permit_duration},
+      disk_.current.state_file, static_cast<BorderOutputs&>(*this), get_time());
   forwarder_.emplace(core_->get_shared_state(), bundler_, static_cast<UplinkSink&>(*this));
   post(0s, [this] { handle_tick(); });
 }

@@ -19,6 +19,8 @@ class BorderNode final : public Node, border::BorderOutputs, border::UplinkSink 
   bool is_unconfirmed() const;
   /// Returns what the router concludes from this border's hellos.
   link::HelloState get_announced_state() const;
+  /// Returns whether the border would forward a packet now, or if it were resumed now.
+  bool is_forwarding() const;
 
   void receive_update(const proto::BorderUpdate& update);
   void receive_datagram(const Datagram& datagram) override;

@@ -38,6 +38,7 @@ void ControllerNode::start_process(DiskState disk_state) {
       .controller_names = world.list_controller_names(),
       .seed = world.random(),
       .has_fence_command = world.has_fence_command,
+      .permit_duration = world.permit_duration,
       .max_entries_per_checkpoint = 10 + world.random.draw_below(100)};
   core_.emplace(options, client_, static_cast<ControllerOutput&>(*this), get_time());
   core_->add_state_observer(world.lease_checker);
@@ -100,6 +101,10 @@ void ControllerNode::run_fence_command(std::uint64_t fence_id,
 }
 
 void ControllerNode::log_event(const std::string& message) {
+  if (message.starts_with("the fence rounds continue without")) {
+    get_world().count_event(message.ends_with("witnesses") ? "rounds without the witnesses"
+                                                           : "rounds without a border");
+  }
   get_world().trace("{}: {}", get_name(), message);
 }
 

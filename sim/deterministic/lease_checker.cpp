@@ -16,7 +16,7 @@ bool has_quarantine_record(const proto::LogEntry& entry, BlockKey key) {
 
 void LeaseChecker::check_borders() {
   for (const BorderNode& border : world_.borders) {
-    if (fenced_leases_.empty() || !border.is_alive() || !border.get_core().is_forwarding()) {
+    if (fenced_leases_.empty() || !border.is_forwarding()) {
       continue;
     }
     const border::TableInstaller& table = border.get_core().get_installed_table();

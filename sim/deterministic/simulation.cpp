@@ -1,6 +1,8 @@
 #include "sim/deterministic/simulation.h"
 
 #include "sim/deterministic/fault_injector.h"
+#include "sim/deterministic/outages.h"
+#include "sim/deterministic/stepping.h"
 
 namespace blocknat::deterministic {
 namespace {
@@ -23,35 +25,6 @@ void create_nodes(World& world) {
   add_nodes(world.hosts, "host", 3 + world.random.draw_below(3));
   for (Node* node : world.nodes) {
     node->start();
-  }
-}
-
-/// Runs steps for `duration`, or until an invariant is violated.
-void run_for(World& world, Duration duration) {
-  const Duration end_time = world.scheduler.get_time() + duration;
-  world.scheduler.schedule(duration, [] {});
-  std::uint64_t& step_count = world.result.event_counts["steps"];
-  while (world.scheduler.get_time() < end_time && world.result.violation.empty()) {
-    world.scheduler.run_next_action();
-    world.lease_checker.check_borders();
-    world.result.fingerprint =
-        combine_hashes(world.result.fingerprint, world.scheduler.get_time().count());
-    ++step_count;
-  }
-}
-
-void run_until(World& world, std::string_view invariant, Duration timeout,
-               const std::function<Status()>& check_condition) {
-  const Duration deadline = world.scheduler.get_time() + timeout;
-  while (world.result.violation.empty()) {
-    run_for(world, 250ms);
-    const Status status = check_condition();
-    if (status) {
-      return;
-    }
-    if (world.scheduler.get_time() >= deadline) {
-      world.report_violation("{}: {}", invariant, status.error().message);
-    }
   }
 }
 
@@ -141,22 +114,6 @@ void force_cold_start(World& world) {
   }
   ControllerNode& node = world.draw_element(world.controllers);
   node.get_member().get_recovery().request_override(kStartUnixMilliseconds, node.get_time());
-}
-
-Result<const ClusterState*> get_committed_state(World& world) {
-  for (ControllerNode& node : world.controllers) {
-    if (node.is_alive() && node.get_core().is_leader() &&
-        node.get_core().get_state().get_revision().hash ==
-            world.raft_groups.rbegin()->second.get_log().get_head().hash) {
-      return &node.get_core().get_state();
-    }
-  }
-  std::string wait_reasons;
-  for (ControllerNode& node : world.controllers) {
-    wait_reasons += fmt::format(
-        "; {}", node.get_member().get_recovery().get_store_status({}, false).wait_reason);
-  }
-  return make_error("no leader has revealed the head of the log{}", wait_reasons);
 }
 
 Status check_convergence(World& world) {
@@ -260,6 +217,9 @@ RunResult run_simulation(std::uint64_t seed, bool prints_trace) {
   has_recovered = true;
   if (world.result.violation.empty() && world.random.draw_bool(0.25)) {
     run_old_disk_phase(world);
+  } else if (world.result.violation.empty() && world.random.draw_bool(0.4)) {
+    run_outage(world);
+    require_recovery(world);
   }
   world.result.event_counts["store epochs"] = world.raft_groups.size();
   return world.result;

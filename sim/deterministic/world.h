@@ -59,6 +59,9 @@ struct World {
   RunResult result;
   Random random;
   bool has_fence_command = random.draw_bool(0.5);
+  /// A short permit expires during the faults.
+  Duration permit_duration =
+      random.draw_bool(0.9) ? random.draw_duration(1500ms, 3s) : kPermitDuration;
   /// Streams keep blocks from being released, so only some runs have them.
   bool has_streams = random.draw_bool(0.3);
   Scheduler scheduler;

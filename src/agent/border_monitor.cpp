@@ -31,6 +31,7 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
     return;
   }
   membership_revision_ = revision;
+  learner_.set_membership(config, revision);
   if (rendezvous_key_ == 0) {
     rendezvous_key_ = config.host().uid();
   }
@@ -128,6 +129,7 @@ void BorderMonitor::send_keepalives(const tunnel::Probe& sender, bool has_live_f
 
 void BorderMonitor::handle_probe_reply(Ipv4Address source, const tunnel::ProbeReply& reply,
                                        MonotonicTime current_time) {
+  learner_.handle_probe_reply(source, reply, current_time);
   const auto border = std::ranges::find(borders_, reply.border_id, &Border::id);
   const Duration round_trip = (to_sequence(current_time) - reply.sequence) * 1us;
   const MonotonicTime probe_time =
@@ -150,6 +152,18 @@ void BorderMonitor::handle_probe_reply(Ipv4Address source, const tunnel::ProbeRe
   }
   update_health(*border);
   update_deadline();
+}
+
+void BorderMonitor::handle_member(const tunnel::BorderMember& member) {
+  if (const std::optional<proto::HostConfig> config = learner_.add_member(member)) {
+    set_borders(*config, member.revision);
+  }
+}
+
+void BorderMonitor::send_witness_reply(Ipv4Address destination, const tunnel::WitnessReply& reply) {
+  if (const Border* border = find_border(destination)) {
+    tunnel::append_control(tunnel_, border->endpoint, reply);
+  }
 }
 
 void BorderMonitor::handle_echo(Ipv4Address source, HostId host_id) {

@@ -7,6 +7,7 @@
 
 #include "agent/border_selector.h"
 #include "agent/environment.h"
+#include "agent/membership_learner.h"
 #include "base/time.h"
 #include "base/token_bucket.h"
 #include "protocol/tunnel.h"
@@ -54,6 +55,9 @@ class BorderMonitor {
 
   void handle_probe_reply(Ipv4Address source, const tunnel::ProbeReply& reply,
                           MonotonicTime current_time);
+  void handle_member(const tunnel::BorderMember& member);
+  /// Sends `reply` to the border at `destination`.
+  void send_witness_reply(Ipv4Address destination, const tunnel::WitnessReply& reply);
   void handle_echo(Ipv4Address source, HostId host_id);
   void handle_path_check(Ipv4Address source, MonotonicTime current_time);
   void handle_notice(const tunnel::BorderNotice& notice, MonotonicTime current_time);
@@ -116,6 +120,7 @@ class BorderMonitor {
   BorderSelector& selector_;
   AgentEnvironment& environment_;
   std::vector<Border> borders_;
+  MembershipLearner learner_{tunnel_};
   tunnel::LogPosition membership_revision_;
   /// The ID of the first host that was declared.
   std::uint64_t rendezvous_key_ = 0;

@@ -84,6 +84,15 @@ void HostAgent::handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced,
   scheduler_.request_immediate_report();
 }
 
+void HostAgent::handle_witness_query(Ipv4Address source, const tunnel::WitnessQuery& query,
+                                     MonotonicTime current_time) {
+  if (!is_registered()) {
+    return;
+  }
+  witness_.raise_marker(query.marker);
+  services_.borders.send_witness_reply(source, witness_.answer_query(query, current_time));
+}
+
 void HostAgent::handle_stall(Duration duration) {
   translator_.postpone_expiry(duration);
   session_.handle_stall(duration);
@@ -138,6 +147,7 @@ proto::HandoverHost HostAgent::export_state(MonotonicTime current_time) {
   registration_.export_state(state);
   *state.mutable_view() = view_.export_update();
   leases_.export_state(state);
+  witness_.export_state(state);
   state.set_translator(translator_.export_state(current_time));
   return state;
 }
@@ -154,6 +164,7 @@ Status HostAgent::import_state(const proto::HandoverHost& state, MonotonicTime c
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
   probe_.revision = view_.get_revision().get_position();
   leases_.import_state(state, probe_.revision);
+  witness_.import_state(state);
   apply_tunnel_config();
   BLOCKNAT_RETURN_IF_ERROR(import_translator(state.translator(), current_time));
   demands_.track_imported_pools(view_.get_config());
@@ -228,6 +239,7 @@ void HostAgent::handle_supersession(MonotonicTime current_time) {
 }
 
 void HostAgent::handle_registration(MonotonicTime current_time) {
+  witness_.record_registration(probe_.revision);
   services_.environment.log_event(
       fmt::format("host={} registered incarnation={}", name_, probe_.incarnation));
   for (const auto& [lease_id, lease] : view_.get_leases()) {

@@ -10,6 +10,7 @@
 #include "agent/report_scheduler.h"
 #include "agent/session_monitor.h"
 #include "agent/vm_reconciler.h"
+#include "agent/witness.h"
 
 namespace blocknat::agent {
 
@@ -53,6 +54,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void handle_session_close(MonotonicTime current_time);
   void handle_update(const proto::AgentUpdate& update, MonotonicTime current_time);
   void handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced, MonotonicTime current_time);
+  void handle_witness_query(Ipv4Address source, const tunnel::WitnessQuery& query,
+                            MonotonicTime current_time);
   /// Excludes `duration`, in which the process did not run, from every timeout and hold.
   void handle_stall(Duration duration);
   /// Call after the translator has processed packets.
@@ -121,6 +124,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   LeaseReconciler leases_;
   DemandReporter demands_;
   ReportScheduler scheduler_;
+  Witness witness_;
   std::vector<proto::AgentQueryResult> query_results_;
   /// Engaged during import_translator only.
   std::optional<PacketsByPort> deferred_packets_;

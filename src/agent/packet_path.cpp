@@ -151,6 +151,12 @@ void AgentCore::handle_control_frame(Ipv4Address source, const tunnel::Frame& fr
     case tunnel::FrameKind::BorderNotice:
       borders_.handle_notice(frame.get_border_notice(), current_time);
       break;
+    case tunnel::FrameKind::BorderMember:
+      borders_.handle_member(frame.get_border_member());
+      break;
+    case tunnel::FrameKind::WitnessQuery:
+      hosts_[host_index]->handle_witness_query(source, frame.get_witness_query(), current_time);
+      break;
     case tunnel::FrameKind::Fenced:
       hosts_[host_index]->handle_fenced(source, frame.get_fenced(), current_time);
       run_host(host_index, current_time);

@@ -9,6 +9,7 @@ namespace blocknat::border {
 
 /// The first condition that applies to a border.
 enum class BorderCondition : std::uint8_t {
+  /// It has not caught up since its start (S9), or its permit has expired (S8).
   CatchingUp,
   NotMember,
   UplinkDown,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "state/features.h"
+#include "state/membership_digest.h"
 #include "state/resources/underlay.h"
 
 namespace blocknat::border {
@@ -17,6 +18,18 @@ constexpr Duration kMaxLagBehindAgents = 200ms;
 /// Makes a periodic output due at once.
 constexpr MonotonicTime kImmediately{};
 
+void describe_membership(const ClusterState& state, ForwardingView& view) {
+  const auto& members = state.get_border_membership().members();
+  view.membership_digest = compute_membership_digest(members);
+  for (const proto::Border& member : members) {
+    view.members.push_back({.border_id = BorderId(member.uid()),
+                            .underlay = get_underlay(member),
+                            .is_drained = member.drained(),
+                            .member_count = static_cast<std::uint16_t>(members.size()),
+                            .revision = view.revision});
+  }
+}
+
 }  // namespace
 
 BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderOutputs& outputs,
@@ -25,8 +38,11 @@ BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderO
       outputs_(outputs),
       start_time_(current_time),
       replica_(state_file),
-      gossip_(config_.name, config_.boot_id),
+      token_clock_(config_.boot_id, current_time),
+      gossip_(config_.name, config_.boot_id, token_clock_),
       controllers_(config_.boot_id),
+      witnesses_(token_clock_, config_.permit_duration, shared_state_.get_witness_mailbox()),
+      permit_(token_clock_, config_.permit_duration),
       next_report_time_(current_time),
       next_audit_time_(current_time) {
   installer_.install_changes(get_state(), {.reloaded = true});
@@ -38,8 +54,10 @@ Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTim
   controllers_.record_update(update, replica_.get_revision(), current_time);
   if (update.round_token() != 0 && update.round_token() != round_token_) {
     round_token_ = update.round_token();
+    round_token_time_ = current_time - 1us;  // Tokens round times down to microseconds.
     next_report_time_ = kImmediately;
   }
+  permit_.record_update(update);
   replica_.promise_epoch(update.promised_epoch());
   Status status = apply_log(head, update.snapshot(), update.entries());
   // A report makes the sender repeat what was lost.
@@ -126,12 +144,16 @@ void BorderCore::reconcile(MonotonicTime current_time) {
     next_audit_time_ = current_time + kAuditInterval;
   }
   apply_host_observations(current_time);
+  witnesses_.collect_replies(current_time);
   update_catch_up(current_time);
+  update_permit(current_time);
   update_condition(current_time);
+  update_witnesses(current_time);
   publish_view(current_time);
   // Before the report, which lets a grant be used: peers without a controller need it first.
   gossip_.send_messages(replica_,
-                        {.is_forwarding = is_forwarding(),
+                        {.is_caught_up = is_caught_up(),
+                         .is_forwarding = is_forwarding(),
                          .has_controller = has_controller(current_time),
                          .is_preferred = condition_ == BorderCondition::Healthy},
                         current_time, outputs_);
@@ -160,6 +182,13 @@ void BorderCore::update_catch_up(MonotonicTime current_time) {
   if (confirmed_head && !replica_.get_revision().is_before(*confirmed_head)) {
     replica_.get_persister().set_unconfirmed(false);
   }
+  if (has_started_) {
+    return;
+  }
+  const auto is_attested = [&](bool requires_contact) {
+    return is_established(get_state().get_witness_marker()) &&
+           witnesses_.get_attestation_time(get_state(), requires_contact) != kNever;
+  };
   if (!is_caught_up()) {
     catch_up_source_ =
         evaluate_catch_up({.border_name = config_.name,
@@ -168,13 +197,60 @@ void BorderCore::update_catch_up(MonotonicTime current_time) {
                            .confirmed_head = confirmed_head,
                            .announced_head = controllers_.get_announced_head(current_time),
                            .has_disk_state = replica_.has_disk_state(),
+                           .is_attested = is_attested(false),
+                           .is_attested_with_contact = is_attested(true),
                            .uptime = current_time - start_time_,
                            .current_time = current_time});
-    if (is_caught_up()) {
-      outputs_.mirror_changes(get_state(), {.reloaded = true});
+    if (!is_caught_up()) {
+      return;
+    }
+    outputs_.mirror_changes(get_state(), {.reloaded = true});
+    // A fence may be waiting out that peer's permit.
+    if (catch_up_source_ != CatchUpSource::Peer) {
+      permit_.renew(start_time_);
     }
   }
-  has_started_ |= is_caught_up() && !replica_.get_revision().is_before(agent_revision_);
+  has_started_ = !replica_.get_revision().is_before(agent_revision_) || is_attested(true);
+}
+
+void BorderCore::update_permit(MonotonicTime current_time) {
+  if (!is_caught_up()) {
+    return;
+  }
+  permit_.renew(witnesses_.get_attestation_time(get_state(), /*requires_contact=*/false));
+  permit_.renew_from_peers(get_state(), config_.name, gossip_.get_peers(), current_time);
+  const std::uint64_t previous_token = permit_.get_store_token();
+  permit_.renew_from_store(replica_.get_revision(), current_time);
+  if (permit_.get_store_token() != previous_token) {
+    next_report_time_ = kImmediately;
+  }
+}
+
+void BorderCore::update_witnesses(MonotonicTime current_time) {
+  const proto::WitnessMarker& marker = get_state().get_witness_marker();
+  const bool is_cold_start_pending =
+      round_token_ != 0 && replica_.get_promised_epoch() > replica_.get_revision().epoch;
+  MonotonicTime required_time = permit_.get_required_time(current_time);
+  if (is_cold_start_pending) {
+    required_time = std::max(required_time, round_token_time_);
+  }
+  witnesses_.send_queries(get_state(),
+                          {.durable_revision = get_durable_revision(),
+                           .is_forwarding = is_forwarding(),
+                           .required_time = required_time},
+                          current_time);
+  if (is_cold_start_pending && attested_round_token_ != round_token_ && is_established(marker) &&
+      !marker.reduced_durability() &&
+      witnesses_.get_attestation_time(get_state(), /*requires_contact=*/false) >=
+          round_token_time_) {
+    attested_round_token_ = round_token_;
+    next_report_time_ = kImmediately;
+  }
+  if (witnessed_marker_ != from_proto(marker.position()) &&
+      witnesses_.is_marker_witnessed(get_state())) {
+    witnessed_marker_ = from_proto(marker.position());
+    next_report_time_ = kImmediately;
+  }
 }
 
 void BorderCore::update_condition(MonotonicTime current_time) {
@@ -201,7 +277,7 @@ bool BorderCore::reaches_hosts(std::uint32_t reach_percent, MonotonicTime curren
 }
 
 BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const {
-  if (!has_started_) {
+  if (!has_started_ || current_time >= get_permit_deadline()) {
     return BorderCondition::CatchingUp;
   }
   const proto::Border* member = get_state().find_member_border(config_.name);
@@ -255,6 +331,7 @@ void BorderCore::publish_view(MonotonicTime current_time) {
   ForwardingView view{.table = installer_.get_table(),
                       .revision = replica_.get_revision().get_position(),
                       .is_forwarding = is_forwarding(),
+                      .permit_deadline = get_permit_deadline(),
                       .is_uplink_up = is_uplink_up_,
                       // An agent that receives a probe reply is evidently reachable.
                       .prefers_others = condition_ < BorderCondition::HostsUnreachable,
@@ -271,6 +348,9 @@ void BorderCore::publish_view(MonotonicTime current_time) {
     if (is_self ? condition_ == BorderCondition::Healthy : peer != nullptr && peer->is_preferred) {
       view.reassembly_borders.push_back(underlay);
     }
+  }
+  if (is_caught_up()) {
+    describe_membership(get_state(), view);
   }
   shared_state_.publish_view(std::move(view));
 }
@@ -289,6 +369,9 @@ void BorderCore::send_report(MonotonicTime current_time) {
   report.set_unconfirmed(is_unconfirmed());
   report.set_drained(is_caught_up() && (member == nullptr || member->drained()));
   report.set_round_token(round_token_);
+  report.set_attested_round_token(attested_round_token_);
+  *report.mutable_witnessed_marker() = to_proto(witnessed_marker_);
+  report.set_permit_token(permit_.get_store_token());
   report.set_promised_epoch(replica_.get_persister().get_durable_state().promised_epoch);
   if (is_caught_up() && current_time >= next_liveness_time_) {
     next_liveness_time_ = current_time + kLivenessInterval;

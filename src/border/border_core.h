@@ -11,7 +11,10 @@
 #include "border/replication/controller_tracker.h"
 #include "border/replication/gossip.h"
 #include "border/replication/outputs.h"
+#include "border/replication/permit.h"
 #include "border/replication/replica.h"
+#include "border/replication/witness_tracker.h"
+#include "state/permit_rules.h"
 
 namespace blocknat::border {
 
@@ -19,6 +22,7 @@ struct BorderConfig {
   std::string name;
   /// Random, nonzero and new for each process.
   std::uint64_t boot_id = 0;
+  Duration permit_duration = kPermitDuration;
 };
 
 /// All protocol logic of a border apart from the packet path, without I/O. Packets are handled by
@@ -51,7 +55,9 @@ class BorderCore {
   const TableInstaller& get_installed_table() const { return installer_; }
   BorderCondition get_condition() const { return condition_; }
   CatchUpSource get_catch_up_source() const { return catch_up_source_; }
-  /// Returns whether the border has caught up (S9) and is a member.
+  /// Returns when forwarding ends unless the permit is renewed (S8), or kNoDeadline.
+  MonotonicTime get_permit_deadline() const { return permit_.get_deadline(get_state()); }
+  /// Returns whether the border has caught up (S9), has a permit and is a member.
   bool is_forwarding() const { return condition_ > BorderCondition::NotMember; }
   bool has_controller(MonotonicTime current_time) const;
   std::size_t count_live_peers(MonotonicTime current_time) const;
@@ -68,6 +74,8 @@ class BorderCore {
   void reconcile(MonotonicTime current_time);
   void apply_host_observations(MonotonicTime current_time);
   void update_catch_up(MonotonicTime current_time);
+  void update_permit(MonotonicTime current_time);
+  void update_witnesses(MonotonicTime current_time);
   void update_condition(MonotonicTime current_time);
   bool reaches_hosts(std::uint32_t reach_percent, MonotonicTime current_time) const;
   BorderCondition evaluate_condition(MonotonicTime current_time) const;
@@ -83,14 +91,18 @@ class BorderCore {
   Replica replica_;
   TableInstaller installer_;
   SharedState shared_state_;
+  TokenClock token_clock_;
   Gossip gossip_;
   ControllerTracker controllers_;
+  WitnessTracker witnesses_;
+  Permit permit_;
 
   /// The newest revision in any agent's probe.
   Revision agent_revision_;
   CatchUpSource catch_up_source_ = CatchUpSource::None;
-  /// Forwarding also waits for the revisions in agents' probes. Reports do not: a cold start of the
-  /// store may need them before it can supply those revisions.
+  /// Forwarding also waits for the revisions in agents' probes, unless the witnesses show that they
+  /// hold no completed fence. Reports do not: a cold start of the store may need them before it can
+  /// supply those revisions.
   bool has_started_ = false;
   BorderCondition condition_ = BorderCondition::CatchingUp;
   LagTracker lag_behind_agents_;
@@ -100,6 +112,10 @@ class BorderCore {
   bool is_uplink_up_ = true;
   BorderCondition path_condition_ = BorderCondition::Healthy;
   std::uint64_t round_token_ = 0;
+  MonotonicTime round_token_time_;
+  /// The fields of the same names in the next report.
+  std::uint64_t attested_round_token_ = 0;
+  Revision witnessed_marker_;
   std::uint64_t report_sequence_ = 0;
   std::uint64_t repaired_slot_count_ = 0;
   MonotonicTime next_report_time_;

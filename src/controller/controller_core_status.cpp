@@ -101,7 +101,8 @@ std::vector<store::BorderWitness> ControllerCore::get_border_witnesses() const {
                            .is_caught_up = border.is_caught_up && !report.unconfirmed(),
                            .agent_revision = to_log_head(from_proto(report.agent_revision())),
                            .boot_id = report.boot_id(),
-                           .round_token = report.round_token()});
+                           .round_token = report.round_token(),
+                           .attested_round_token = report.attested_round_token()});
     }
   }
   return witnesses;
@@ -157,7 +158,7 @@ std::vector<Alert> ControllerCore::get_alerts() const {
   if (entry != nullptr && current_time_ - entry->commit_time > kWatermarkAlertDelay) {
     alerts.push_back({"WatermarkStalled",
                       fmt::format("revision {} is not yet durable on a majority of the controllers "
-                                  "plus one more controller or a third of the borders",
+                                  "plus one more controller or enough borders",
                                   to_string(entry->revision))});
   }
   const HistoryLossEvidence* evidence = history_.find_evidence();

@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint32_t kForwardingFlag = 1;
 constexpr std::uint32_t kPrefersOthersFlag = 2;
 constexpr std::uint32_t kLoopsAddressProbesFlag = 4;
+constexpr std::uint32_t kDrainedFlag = 8;
 
 /// The layout of every control frame.
 struct ControlFrame {
@@ -17,12 +18,14 @@ struct ControlFrame {
   FrameKind kind = FrameKind::Probe;
   std::uint8_t option_word_count = ControlHeader::kOptionWordCount;
   boost::endian::big_uint32_t host_id = 0;
-  /// The incarnation of a Probe, the border ID of a ProbeReply, the lease ID of a Fenced, the
-  /// border address of a PathCheck or BorderNotice, or the token of an AddressProbe.
+  /// The incarnation of a Probe, the membership digest and border ID of a ProbeReply, the lease ID
+  /// of a Fenced, the border address of a PathCheck or BorderNotice, the address and ID of a
+  /// BorderMember, or a token.
   boost::endian::big_uint64_t identifier = 0;
-  /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, or the
-  /// public address of an AddressProbe.
+  /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
+  /// public address of an AddressProbe, a witness clock, or the count and port of a BorderMember.
   boost::endian::big_uint32_t argument = 0;
+  /// In a WitnessReply, the contact age in milliseconds.
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
@@ -55,14 +58,15 @@ void append_control(Bundler& bundler, Endpoint destination, const Probe& probe) 
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& reply) {
-  append_frame(bundler, destination, reply.revision,
-               {.kind = FrameKind::ProbeReply,
-                .host_id = reply.host_id.get_value(),
-                .identifier = reply.border_id.get_value(),
-                .argument = reply.sequence,
-                .flags = (reply.is_forwarding ? kForwardingFlag : 0) |
-                         (reply.prefers_others ? kPrefersOthersFlag : 0) |
-                         (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0)});
+  append_frame(
+      bundler, destination, reply.revision,
+      {.kind = FrameKind::ProbeReply,
+       .host_id = reply.host_id.get_value(),
+       .identifier = std::uint64_t{reply.membership_digest} << 32U | reply.border_id.get_value(),
+       .argument = reply.sequence,
+       .flags = (reply.is_forwarding ? kForwardingFlag : 0) |
+                (reply.prefers_others ? kPrefersOthersFlag : 0) |
+                (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -100,6 +104,41 @@ void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& 
                 .argument = probe.public_address.get_value()});
 }
 
+void append_control(Bundler& bundler, Endpoint destination, const WitnessQuery& query) {
+  append_frame(bundler, destination, query.marker,
+               {.kind = FrameKind::WitnessQuery,
+                .host_id = query.host_id.get_value(),
+                .identifier = query.token,
+                .argument = query.witness_clock,
+                .flags = query.is_forwarding ? kForwardingFlag : 0});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const WitnessReply& reply) {
+  const auto contact_age = std::chrono::ceil<std::chrono::milliseconds>(
+      std::min(reply.contact_age, WitnessReply::kMaxContactAge));
+  append_frame(bundler, destination, reply.marker,
+               {.kind = FrameKind::WitnessReply,
+                .host_id = reply.host_id.get_value(),
+                .identifier = reply.token,
+                .argument = reply.witness_clock,
+                .flags = static_cast<std::uint32_t>(contact_age.count())});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const MembershipQuery& query) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::MembershipQuery, .host_id = query.host_id.get_value()});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member) {
+  append_frame(bundler, destination, member.revision,
+               {.kind = FrameKind::BorderMember,
+                .host_id = member.host_id.get_value(),
+                .identifier = std::uint64_t{member.underlay.address.get_value()} << 32U |
+                              member.border_id.get_value(),
+                .argument = std::uint32_t{member.member_count} << 16U | member.underlay.port,
+                .flags = member.is_drained ? kDrainedFlag : 0});
+}
+
 Probe Frame::get_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
@@ -116,7 +155,8 @@ ProbeReply Frame::get_probe_reply() const {
           .is_forwarding = (frame.flags & kForwardingFlag) != 0,
           .prefers_others = (frame.flags & kPrefersOthersFlag) != 0,
           .revision = frame.get_revision(),
-          .loops_address_probes = (frame.flags & kLoopsAddressProbesFlag) != 0};
+          .loops_address_probes = (frame.flags & kLoopsAddressProbesFlag) != 0,
+          .membership_digest = static_cast<std::uint32_t>(frame.identifier >> 32U)};
 }
 
 Fenced Frame::get_fenced() const {
@@ -138,13 +178,42 @@ AddressProbe Frame::get_address_probe() const {
   return {get_host_id(), Ipv4Address(frame.argument), frame.identifier};
 }
 
+WitnessQuery Frame::get_witness_query() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {.host_id = get_host_id(),
+          .token = frame.identifier,
+          .marker = frame.get_revision(),
+          .witness_clock = frame.argument,
+          .is_forwarding = (frame.flags & kForwardingFlag) != 0};
+}
+
+WitnessReply Frame::get_witness_reply() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {.host_id = get_host_id(),
+          .token = frame.identifier,
+          .marker = frame.get_revision(),
+          .witness_clock = frame.argument,
+          .contact_age = frame.flags.value() * 1ms};
+}
+
+BorderMember Frame::get_border_member() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {.host_id = get_host_id(),
+          .border_id = BorderId(static_cast<std::uint32_t>(frame.identifier)),
+          .underlay = {Ipv4Address(static_cast<std::uint32_t>(frame.identifier >> 32U)),
+                       static_cast<std::uint16_t>(frame.argument)},
+          .is_drained = (frame.flags & kDrainedFlag) != 0,
+          .member_count = static_cast<std::uint16_t>(frame.argument >> 16U),
+          .revision = frame.get_revision()};
+}
+
 bool FrameReader::has_control_header() const {
   if (remaining_.size() < kControlFrameSize) {
     return false;
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   return header.is_valid() && header.kind >= FrameKind::Probe &&
-         header.kind <= FrameKind::AddressProbe;
+         header.kind <= FrameKind::BorderMember;
 }
 
 }  // namespace blocknat::tunnel

@@ -40,6 +40,8 @@ struct ProbeReply {
   LogPosition revision;
   /// The border sends AddressProbe frames through its router.
   bool loops_address_probes = false;
+  /// See state/membership_digest.h. 0 if the border answers no MembershipQuery.
+  std::uint32_t membership_digest = 0;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -94,6 +96,52 @@ struct AddressProbe {
   bool operator==(const AddressProbe&) const = default;
 };
 
+/// Border to agent: shows a witness the border's marker, and requests a WitnessReply (S9).
+struct WitnessQuery {
+  HostId host_id;
+  std::uint64_t token = 0;
+  LogPosition marker;
+  /// Copied from the last reply, or 0.
+  std::uint32_t witness_clock = 0;
+  /// The border forwards, and has no marker after `marker`.
+  bool is_forwarding = false;
+
+  bool operator==(const WitnessQuery&) const = default;
+};
+
+/// Agent to border.
+struct WitnessReply {
+  static constexpr Duration kMaxContactAge = 24h;
+
+  HostId host_id;
+  /// Copied from the query.
+  std::uint64_t token = 0;
+  /// The host has attested no later marker, in this or an earlier incarnation.
+  LogPosition marker;
+  std::uint32_t witness_clock = 0;
+  /// The time since a forwarding border last had no later marker, rounded up to milliseconds.
+  Duration contact_age = kMaxContactAge;
+
+  bool operator==(const WitnessReply&) const = default;
+};
+
+/// Agent to border: requests a BorderMember for each member.
+struct MembershipQuery {
+  HostId host_id;
+};
+
+/// Border to agent: one of the `member_count` members at `revision`.
+struct BorderMember {
+  HostId host_id;
+  BorderId border_id;
+  Endpoint underlay;
+  bool is_drained = false;
+  std::uint16_t member_count = 0;
+  LogPosition revision;
+
+  bool operator==(const BorderMember&) const = default;
+};
+
 inline constexpr std::size_t kControlFrameSize = 48;
 
 /// Appends a data frame header and returns the `packet_size` bytes that follow it, which the
@@ -113,6 +161,10 @@ void append_control(Bundler& bundler, Endpoint destination, const Echo& echo);
 void append_control(Bundler& bundler, Endpoint destination, const PathCheck& check);
 void append_control(Bundler& bundler, Endpoint destination, const BorderNotice& notice);
 void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& probe);
+void append_control(Bundler& bundler, Endpoint destination, const WitnessQuery& query);
+void append_control(Bundler& bundler, Endpoint destination, const WitnessReply& reply);
+void append_control(Bundler& bundler, Endpoint destination, const MembershipQuery& query);
+void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -136,6 +188,9 @@ class Frame {
   PathCheck get_path_check() const;
   BorderNotice get_border_notice() const;
   AddressProbe get_address_probe() const;
+  WitnessQuery get_witness_query() const;
+  WitnessReply get_witness_reply() const;
+  BorderMember get_border_member() const;
 
  private:
   const DataHeader& get_header() const {

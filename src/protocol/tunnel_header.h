@@ -20,6 +20,10 @@ enum class FrameKind : uint8_t {
   PathCheck = 0x86,
   BorderNotice = 0x87,
   AddressProbe = 0x88,
+  WitnessQuery = 0x89,
+  WitnessReply = 0x8a,
+  MembershipQuery = 0x8b,
+  BorderMember = 0x8c,
 };
 
 /// Geneve header (RFC 8926) and its one option, followed on the wire by an IPv4 packet.

@@ -54,16 +54,18 @@ Result<Promises> collect_promises(const SeedContents& contents, const ColdStartE
   return promises;
 }
 
-Status check_quorum(const Promises& promises, std::size_t member_count,
+Status check_quorum(const Promises& promises, std::size_t member_count, bool is_attested,
                     const ColdStartEvidence& evidence) {
   const std::size_t promise_count = promises.controllers.size() + 1;
   const std::size_t majority = evidence.controller_count / 2 + 1;
   const std::size_t supermajority = std::min(majority + 1, evidence.controller_count);
-  const bool has_border_quorum = 3 * promises.borders.size() > 2 * member_count;
+  const bool has_border_quorum = 3 * promises.borders.size() > 2 * member_count ||
+                                 (is_attested && 2 * promises.borders.size() > member_count);
   if (promise_count < (has_border_quorum ? majority : supermajority)) {
     return make_error(
         "{} of {} controllers and {} of {} borders have promised epoch {}; required are {} "
-        "controllers, or {} and more than two thirds of the borders",
+        "controllers, or {} and more than two thirds of the borders, or more than half of them "
+        "with the witnesses",
         promise_count, evidence.controller_count, promises.borders.size(), member_count,
         evidence.new_epoch, supermajority, majority);
   }
@@ -85,7 +87,9 @@ std::uint64_t draw_next_epoch(std::uint64_t highest_known_epoch, Random& random)
 Status ColdStartRounds::advance_rounds(const SeedContents& contents,
                                        const ColdStartEvidence& evidence, Random& random) {
   BLOCKNAT_ASSIGN_OR_RETURN(promises, collect_promises(contents, evidence));
-  BLOCKNAT_RETURN_IF_ERROR(check_quorum(promises, contents.border_names.size(), evidence));
+  // The witnesses are asked in the second round.
+  BLOCKNAT_RETURN_IF_ERROR(
+      check_quorum(promises, contents.border_names.size(), /*is_attested=*/true, evidence));
   std::set<std::uint64_t> boot_ids;
   for (const auto* tier : {&promises.controllers, &promises.borders}) {
     std::ranges::transform(*tier, std::inserter(boot_ids, boot_ids.end()), &EpochPromise::boot_id);
@@ -93,8 +97,14 @@ Status ColdStartRounds::advance_rounds(const SeedContents& contents,
   if (!std::ranges::includes(first_round_boot_ids_, boot_ids)) {
     first_round_boot_ids_.merge(boot_ids);
     second_round_boot_ids_.clear();
+    is_attested_ = false;
     round_token_ = random() | 1;
   }
+  is_attested_ |= std::ranges::any_of(evidence.witnesses, [this](const BorderWitness& border) {
+    return border.is_caught_up && border.attested_round_token == round_token_;
+  });
+  BLOCKNAT_RETURN_IF_ERROR(
+      check_quorum(promises, contents.border_names.size(), is_attested_, evidence));
   // An answer is remembered, because a stale leader's token may replace this one at a border.
   const auto lacks_second_round = [this](const EpochPromise& promise) {
     if (promise.round_token == round_token_) {
@@ -104,7 +114,7 @@ Status ColdStartRounds::advance_rounds(const SeedContents& contents,
   };
   std::erase_if(promises.controllers, lacks_second_round);
   std::erase_if(promises.borders, lacks_second_round);
-  if (!check_quorum(promises, contents.border_names.size(), evidence)) {
+  if (!check_quorum(promises, contents.border_names.size(), is_attested_, evidence)) {
     return make_error("waiting for the nodes to repeat their promises of epoch {}",
                       evidence.new_epoch);
   }

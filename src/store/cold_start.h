@@ -47,6 +47,8 @@ struct BorderWitness {
   std::uint64_t boot_id = 0;
   /// The last round token that the border has received.
   std::uint64_t round_token = 0;
+  /// See BorderReport.attested_round_token.
+  std::uint64_t attested_round_token = 0;
 };
 
 /// One process's statement that it has promised the new epoch.
@@ -90,6 +92,8 @@ class ColdStartRounds {
   std::uint64_t round_token_ = 0;
   std::set<std::uint64_t> first_round_boot_ids_;
   std::set<std::uint64_t> second_round_boot_ids_;
+  /// The witnesses have shown that every revealed entry is on half of the borders.
+  bool is_attested_ = false;
 };
 
 }  // namespace blocknat::store

@@ -156,6 +156,18 @@ TEST_F(ForwarderTest, LoopsNoAddressProbeForAnotherHostOrAnExternalAddress) {
   EXPECT_EQ(get_drop_count(DropReason::ForbiddenDestination), 1U);
 }
 
+TEST_F(ForwarderTest, StopsAtThePermitDeadlineWithoutANewView) {
+  publish_log([&](ForwardingView& view) { view.permit_deadline = time_ + 1s; });
+  const Bytes packet = make_udp_packet(kPublicEndpoint, kServer, 10);
+  send_outbound(kHolder, lease_id_, packet);
+  time_ += 1s;
+  send_outbound(kHolder, lease_id_, packet);
+  send_inbound(make_udp_packet(kServer, kPublicEndpoint, 10));
+
+  EXPECT_EQ(uplink_.packets.size(), 1U);
+  EXPECT_EQ(get_drop_count(DropReason::NotForwarding), 2U);
+}
+
 TEST_F(ForwarderTest, ForwardsABundleOfTheLeaseHolderInOrder) {
   std::vector<Bytes> packets;
   for (std::size_t size = 0; size < 200; ++size) {

@@ -334,6 +334,10 @@ void TestRegion::send_border_report(std::size_t index) {
   if (border.syncs_disk) {
     *report.mutable_durable_revision() = report.applied_revision();
   }
+  if (border.syncs_disk && border.reaches_witnesses) {
+    *report.mutable_witnessed_marker() =
+        border.follower.get_state().get_witness_marker().position();
+  }
   report.mutable_liveness()->mutable_heard_host_ids()->Assign(border_heard_hosts.begin(),
                                                               border_heard_hosts.end());
   for (const auto& node : nodes_) {

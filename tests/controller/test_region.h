@@ -61,6 +61,7 @@ struct TestBorder {
   bool receives_updates = true;
   bool syncs_disk = true;
   bool answers_second_round = true;
+  bool reaches_witnesses = true;
   LogFollower follower;
   proto::BorderReport report;
   int snapshot_count = 0;

@@ -21,6 +21,14 @@ MUTATIONS = {
         ("src/agent/nat/inbound.cpp", r"flow\.lease_id != packet\.lease_id", "false")]),
     "second_round": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r"(\[name, boot_id\] : rounds_->boot_ids\) \{)", r"\1 break;")]),
+    "permit_wait": ("unfenced_border", [
+        ("src/controller/fencing/fence_barrier.cpp", r" \+ get_permit_wait\(options_\.permit_duration\)", "")]),
+    "witness_round": ("unfenced_border", [
+        ("src/agent/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
+    "witness_contact": ("unfenced_border", [
+        ("src/border/replication/witness_tracker.cpp", r"!requires_contact \|\|", "true ||")]),
+    "cold_start_attestation": ("lost_commit|history_loss_alert", [
+        ("src/store/cold_start.cpp", r"\(is_attested && ", "(")]),
     "reuse_delay": ("misdelivered|early_reuse", [
         ("src/agent/vm_reconciler.cpp", r"gateway\.reuse_delay_ms\(\)", "0")]),
     "quarantine": ("early_grant", [
@@ -60,7 +68,10 @@ def test_every_seed_keeps_the_invariants_and_recovers():
 
     assert result.returncode == 0, result.stdout + result.stderr
     for event in ["blocks granted to another host", "established connections", "fence commands", "fenced leases",
-                  "refused connections", "tuples reused by another VM"]:
+                  "refused connections", "tuples reused by another VM", "rounds without a border",
+                  "rounds without the witnesses", "border restarts without a controller",
+                  "cold starts of a bare majority", "commits on a third of the borders",
+                  "reclamations beside a dead border", "borders learned without a controller"]:
         assert f"{event}: " in result.stdout
 
 

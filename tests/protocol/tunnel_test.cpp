@@ -41,9 +41,27 @@ TEST_F(TunnelTest, DataFrameIsGeneveWithOneCriticalOption) {
                                          0,    0,    0,    0,    0, 3, 4, 5}));  // Lease
 }
 
+TEST_F(TunnelTest, WitnessAndMembershipFramesRoundTrip) {
+  const WitnessQuery query{HostId(1), std::uint64_t{2} << 60U, {3, 4}, 5, true};
+  const WitnessReply reply{HostId(6), std::uint64_t{7} << 60U, {8, 9}, 10, 11ms};
+  const BorderMember member{HostId(12), BorderId(13), kPeer, true, 14, {15, 16}};
+  append_control(bundler_, kPeer, query);
+  append_control(bundler_, kPeer, reply);
+  append_control(bundler_, kPeer, member);
+  std::vector<std::uint8_t> datagram = take_datagram();
+
+  FrameReader reader(datagram);
+  ASSERT_TRUE(reader.read_frame(frame_));
+  EXPECT_EQ(frame_.get_witness_query(), query);
+  ASSERT_TRUE(reader.read_frame(frame_));
+  EXPECT_EQ(frame_.get_witness_reply(), reply);
+  ASSERT_TRUE(reader.read_frame(frame_));
+  EXPECT_EQ(frame_.get_border_member(), member);
+}
+
 TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
   const Probe probe{HostId(1), 2, 3, {4, 5}};
-  const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}, true};
+  const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}, true, 0x8000'0001};
   const BorderNotice notice{HostId(16), Ipv4Address(17), 18ms};
   const AddressProbe address_probe{HostId(19), Ipv4Address(20), std::uint64_t{21} << 40U};
   const Fenced fenced{HostId(11), LeaseId(std::uint64_t{12} << 40U), {13, 14}};

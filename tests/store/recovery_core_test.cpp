@@ -157,6 +157,45 @@ TEST_F(RecoveryCoreTest, DoesNotSeedWithoutADurablePromise) {
   EXPECT_EQ(sent_status.promised_epoch(), kEpoch);
 }
 
+TEST_F(RecoveryCoreTest, OffersNoLogWhileItsDiskIsReadOnly) {
+  is_disk_writable = false;
+  report_log("b", kOwnIndex - 1);
+  report_log("c", kOwnIndex - 1);
+  EXPECT_FALSE(sent_status.has_log_position());
+
+  is_disk_writable = true;
+  time += 3s;
+  core.handle_timeout(time);
+  EXPECT_TRUE(sent_status.has_log_position());
+}
+
+TEST_F(RecoveryCoreTest, UsesANewerEpochWithoutJoiningItWhileItsDiskIsReadOnly) {
+  is_disk_writable = false;
+  RecoveryStatus status = build_voting_status(true);
+  status.set_promised_epoch(kEpoch + kEpochStride);
+  core.handle_peer_status("b", status, time);
+  EXPECT_EQ(core.get_store_status({}, false).epoch, kEpoch + kEpochStride);
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::STOPPED);
+  EXPECT_FALSE(sent_status.has_log_position());
+}
+
+TEST_F(RecoveryCoreTest, MajorityOfTheBordersNeedsTheWitnessesInTheSecondRound) {
+  seed_with_bare_majority();
+  const auto report_two_borders = [this](std::uint64_t attested_round_token) {
+    std::vector<BorderWitness> borders = build_promising_borders();
+    borders.back().is_caught_up = false;
+    borders.front().attested_round_token = attested_round_token;
+    core.handle_border_witnesses(borders, time);
+    report_log("b", kOwnIndex);
+  };
+  report_two_borders(0);
+  const std::uint64_t round_token = core.get_store_status({}, false).round_token;
+  report_two_borders(round_token + 2);
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+  report_two_borders(round_token);
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
+}
+
 TEST_F(RecoveryCoreTest, BareMajorityNeedsPromisesFromMoreThanTwoThirdsOfTheBorders) {
   seed_with_bare_majority();
   report_log("c", std::nullopt);

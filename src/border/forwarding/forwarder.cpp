@@ -55,6 +55,7 @@ void Forwarder::begin_batch(MonotonicTime current_time) {
   current_time_ = current_time;
   // Before any slot is read: a Fenced frame must not carry a revision that is newer than the slot.
   shared_state_.refresh_view(view_, view_version_);
+  view_.is_forwarding &= current_time < view_.permit_deadline;
 }
 
 bool Forwarder::check_parse_status(ParseStatus status) {

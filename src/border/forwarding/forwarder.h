@@ -44,7 +44,7 @@ class Forwarder {
   void handle_tunnel_datagram(const Datagram& datagram, MonotonicTime current_time);
   void handle_uplink_packets(PacketBatch packets, MonotonicTime current_time);
 
-  /// Sends echoes to a few hosts and expires fragments.
+  /// Sends echoes to a few hosts and the witness queries, and expires fragments.
   void handle_timeout(MonotonicTime current_time);
 
   ForwarderCounters& get_counters() { return counters_; }
@@ -77,6 +77,7 @@ class Forwarder {
   const Endpoint* authenticate_host(HostId host_id, Ipv4Address sender);
 
   void handle_control_frame(tunnel::Frame frame, Ipv4Address sender);
+  void send_members(HostId host_id, Endpoint underlay);
   void send_echoes();
   void loop_address_probe(const tunnel::AddressProbe& probe);
   /// Returns false unless `packet` is a looped probe of a declared host.
@@ -113,6 +114,7 @@ class Forwarder {
   std::uint64_t view_version_ = 0;
   MonotonicTime current_time_;
   KeyedRateLimiter fenced_limiter_{10ms};
+  KeyedRateLimiter membership_limiter_{100ms};
   KeyedRateLimiter unreachable_limiter_{1s};
   Random echo_random_{0};
   MonotonicTime last_echo_time_;

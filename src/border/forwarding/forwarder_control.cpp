@@ -27,6 +27,9 @@ bool is_connection_request(std::span<const std::uint8_t> packet, const ParsedPac
 void Forwarder::handle_timeout(MonotonicTime current_time) {
   begin_batch(current_time);
   send_echoes();
+  for (const auto& [destination, query] : shared_state_.get_witness_mailbox().take_queries()) {
+    tunnel::append_control(tunnel_bundler_, destination, query);
+  }
   counters_.count_drop(DropReason::ReassemblyTimeout, shared_state_.expire_fragments(current_time));
 }
 
@@ -52,11 +55,26 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
                            .is_forwarding = view_.is_forwarding && view_.is_uplink_up,
                            .prefers_others = view_.prefers_others,
                            .revision = view_.revision,
-                           .loops_address_probes = uplink_.can_loop_packets()});
+                           .loops_address_probes = uplink_.can_loop_packets(),
+                           .membership_digest = view_.membership_digest});
+  } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {
+    shared_state_.get_witness_mailbox().post_reply({sender, frame.get_witness_reply()});
+  } else if (frame.get_kind() == tunnel::FrameKind::MembershipQuery) {
+    send_members(frame.get_host_id(), *underlay);
   } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
     loop_address_probe(frame.get_address_probe());
   } else {
     counters_.count_drop(DropReason::MalformedFrame);
+  }
+}
+
+void Forwarder::send_members(HostId host_id, Endpoint underlay) {
+  if (!membership_limiter_.admit_event(host_id.get_value(), current_time_)) {
+    return;
+  }
+  for (tunnel::BorderMember member : view_.members) {
+    member.host_id = host_id;
+    tunnel::append_control(tunnel_bundler_, underlay, member);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "border/forwarding/echo_window.h"
 #include "border/forwarding/forwarding_table.h"
 #include "border/forwarding/relay_table.h"
+#include "border/forwarding/witness_mailbox.h"
 #include "packet/fragments.h"
 #include "protocol/tunnel.h"
 
@@ -23,6 +24,8 @@ struct ForwardingView {
   Endpoint underlay;
   /// The border has caught up (S9) and is a member.
   bool is_forwarding = false;
+  /// `is_forwarding` ends at this time, even if BorderCore is stalled (S8).
+  MonotonicTime permit_deadline = kNoDeadline;
   bool is_uplink_up = false;
   bool prefers_others = false;
   /// The underlay endpoints of the borders that reassemble inbound fragments.
@@ -30,6 +33,9 @@ struct ForwardingView {
   /// The underlay endpoints of the other borders that are heard and forward.
   std::vector<Endpoint> forwarding_peers;
   RelayMap relays;
+  /// The membership at `revision`, without host IDs. Empty until the border has caught up.
+  std::vector<tunnel::BorderMember> members;
+  std::uint32_t membership_digest = 0;
 
   bool operator==(const ForwardingView&) const = default;
 };
@@ -61,6 +67,8 @@ class SharedState {
   /// Returns the hosts that have sent a probe since the previous call, sorted.
   std::vector<HostId> take_heard_hosts();
 
+  WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
+
   /// A border is idle while none of its workers, nor its fast path, forwards inbound packets.
   void set_idle(bool is_idle) { is_idle_.store(is_idle, std::memory_order_relaxed); }
   bool is_idle() const { return is_idle_.load(std::memory_order_relaxed); }
@@ -89,6 +97,7 @@ class SharedState {
   EchoWindow echo_window_;
   boost::unordered_flat_set<HostId> heard_hosts_;
   RelayTable relay_table_;
+  WitnessMailbox witness_mailbox_;
   std::atomic<bool> is_idle_ = false;
 
   std::mutex reassembly_mutex_;

@@ -28,6 +28,8 @@ std::string_view to_string(CatchUpSource source) {
       return "peer";
     case CatchUpSource::Disks:
       return "disks";
+    case CatchUpSource::Witnesses:
+      return "witnesses";
     case CatchUpSource::None:
       break;
   }
@@ -58,10 +60,17 @@ CatchUpSource evaluate_catch_up(const CatchUpEvidence& evidence) {
     // newest membership on the counted disks.
     disk_count += peer.is_fresh && peer.has_disk_state && !applied.is_before(peer.revision) ? 1 : 0;
   }
-  const bool has_quorum =
-      disk_count >= kMinColdStartDiskCount && 3 * disk_count > 2 * members.size();
-  return has_quorum && evidence.uptime >= kColdStartDelay && !is_newer_state_reachable(evidence)
-             ? CatchUpSource::Disks
+  if (evidence.uptime < kColdStartDelay || is_newer_state_reachable(evidence)) {
+    return CatchUpSource::None;
+  }
+  if (disk_count >= kMinColdStartDiskCount && 3 * disk_count > 2 * members.size()) {
+    return CatchUpSource::Disks;
+  }
+  // A fence that lacked the witnesses is on every disk, and waited until they had heard of it from
+  // a border or had lost contact.
+  return (evidence.is_attested && disk_count >= kMinColdStartDiskCount) ||
+                 evidence.is_attested_with_contact
+             ? CatchUpSource::Witnesses
              : CatchUpSource::None;
 }
 

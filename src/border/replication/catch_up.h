@@ -9,11 +9,11 @@
 namespace blocknat::border {
 
 /// The evidence on which a border started to forward.
-enum class CatchUpSource : std::uint8_t { None, Controller, Peer, Disks };
+enum class CatchUpSource : std::uint8_t { None, Controller, Peer, Disks, Witnesses };
 
 std::string_view to_string(CatchUpSource source);
 
-/// Controllers and forwarding peers have this long to answer before the disks are used.
+/// Controllers and forwarding peers have this long to answer before other evidence is used.
 inline constexpr Duration kColdStartDelay = 300ms;
 
 struct CatchUpEvidence {
@@ -25,6 +25,9 @@ struct CatchUpEvidence {
   /// The newest head among the controllers that are reachable now.
   Revision announced_head;
   bool has_disk_state = false;
+  /// See WitnessTracker::get_attestation_time. Both require an established marker.
+  bool is_attested = false;
+  bool is_attested_with_contact = false;
   Duration uptime{};
   MonotonicTime current_time;
 };

@@ -52,6 +52,9 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   peer.is_preferred = message.preferred();
   peer.requests_log = message.requests_log();
   peer.reach_percent = message.reach_percent();
+  peer.marker = from_proto(message.marker());
+  peer.permit_token = message.permit_token();
+  peer.returned_token = message.recipient_permit_token();
   peer.is_fresh = message.recipient_boot_id() == boot_id_;
   peer.last_receive_time = current_time;
   if (peer.is_fresh && peer.is_forwarding && !peer.confirmed_revision) {
@@ -78,6 +81,8 @@ void Gossip::send_messages(const Replica& replica, LocalStatus status, Monotonic
     proto::GossipMessage message = build_status(replica);
     message.set_recipient_boot_id(peer.is_alive(current_time) ? peer.boot_id : 0);
     message.set_requests_log(is_source);
+    message.set_permit_token(clock_.encode_time(current_time));
+    message.set_recipient_permit_token(status.is_caught_up ? peer.permit_token : 0);
     if (needs_log) {
       attach_log(replica, peer, current_time, message);
     }
@@ -142,6 +147,7 @@ proto::GossipMessage Gossip::build_status(const Replica& replica) {
   message.set_boot_id(boot_id_);
   message.set_sequence(++sequence_);
   *message.mutable_applied_revision() = to_proto(replica.get_revision());
+  *message.mutable_marker() = replica.get_state().get_witness_marker().position();
   message.set_forwarding(status_.is_forwarding);
   message.set_has_disk_state(replica.has_disk_state());
   message.set_has_controller(status_.has_controller);

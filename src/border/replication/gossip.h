@@ -7,6 +7,7 @@
 #include "border/replication/outputs.h"
 #include "border/replication/peer.h"
 #include "border/replication/replica.h"
+#include "border/replication/token_clock.h"
 
 namespace blocknat::border {
 
@@ -14,6 +15,7 @@ namespace blocknat::border {
 class Gossip {
  public:
   struct LocalStatus {
+    bool is_caught_up = false;
     bool is_forwarding = false;
     bool has_controller = false;
     bool is_preferred = false;
@@ -21,8 +23,8 @@ class Gossip {
     bool operator==(const LocalStatus&) const = default;
   };
 
-  Gossip(std::string border_name, std::uint64_t boot_id)
-      : border_name_(std::move(border_name)), boot_id_(boot_id) {}
+  Gossip(std::string border_name, std::uint64_t boot_id, TokenClock clock)
+      : border_name_(std::move(border_name)), boot_id_(boot_id), clock_(clock) {}
 
   /// Records the status in `message`. The caller applies its snapshot and entries.
   void handle_message(std::string_view peer_name, const proto::GossipMessage& message,
@@ -47,6 +49,7 @@ class Gossip {
 
   std::string border_name_;
   std::uint64_t boot_id_;
+  TokenClock clock_;
   std::uint64_t sequence_ = 0;
   std::uint32_t reach_percent_ = 0;
   PeerMap peers_;

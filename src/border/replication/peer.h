@@ -28,6 +28,10 @@ struct Peer {
   bool is_preferred = false;
   bool requests_log = false;
   std::uint32_t reach_percent = 0;
+  Revision marker;
+  std::uint64_t permit_token = 0;
+  /// One of this process's permit tokens, if the peer has caught up.
+  std::uint64_t returned_token = 0;
   /// The last message named this process's boot ID, so it was written after this process started.
   bool is_fresh = false;
   MonotonicTime last_receive_time;

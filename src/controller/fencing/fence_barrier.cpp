@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "state/permit_rules.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -26,13 +28,13 @@ std::vector<std::string> list_names(const std::vector<const proto::Border*>& bor
 }  // namespace
 
 std::optional<BarrierResult> FenceBarrier::advance_rounds(MonotonicTime current_time) {
-  const ClusterState& state = view_.get_state();
-  if (state.get_leases().get_fencing_count() == 0 && !view_.is_membership_changing()) {
+  waiting_time_ =
+      has_requested_work() ? std::optional(waiting_time_.value_or(current_time)) : std::nullopt;
+  if (!has_requested_work() && !witnesses_.is_changing()) {
     rounds_.reset();
-    waiting_time_.reset();
     return std::nullopt;
   }
-  if (!rounds_ || (rounds_->fence_id == 0 && current_time - rounds_->phase_time > kRoundTimeout)) {
+  if (!rounds_ || should_restart_rounds(current_time)) {
     start_rounds(current_time);
   }
   if (rounds_->round_token == 0 && rounds_->fence_id == 0) {
@@ -41,13 +43,29 @@ std::optional<BarrierResult> FenceBarrier::advance_rounds(MonotonicTime current_
   return rounds_->round_token != 0 ? advance_second_round() : std::nullopt;
 }
 
+bool FenceBarrier::has_requested_work() const {
+  return view_.get_state().get_leases().get_fencing_count() != 0 || view_.is_membership_changing();
+}
+
+bool FenceBarrier::should_restart_rounds(MonotonicTime current_time) const {
+  if (rounds_->fence_id != 0 || current_time - rounds_->phase_time <= kRoundTimeout) {
+    return false;
+  }
+  const std::size_t fence_count = rounds_->result.fenced_leases.size();
+  const bool lacks_fences = !view_.is_membership_changing() &&
+                            fence_count != view_.get_state().get_leases().get_fencing_count();
+  // Later fences must not keep postponing the end of a wait.
+  return rounds_->round_token != 0 || (lacks_fences && (!rounds_->permit_wait || fence_count == 0));
+}
+
 void FenceBarrier::start_rounds(MonotonicTime current_time) {
-  waiting_time_ = waiting_time_.value_or(current_time);
   rounds_ = Rounds{.target_sequence = view_.log.get_committed_revision().sequence,
+                   .needs_marker = witnesses_.get_marker().has_position(),
                    .phase_time = current_time};
   if (!view_.is_membership_changing()) {
-    rounds_->result.fenced_leases =
-        list_revoked_leases(view_.get_state().get_leases(), BlockState::Fencing);
+    rounds_->result = {
+        .fenced_leases = list_revoked_leases(view_.get_state().get_leases(), BlockState::Fencing),
+        .settles_witnesses = witnesses_.is_changing()};
   }
 }
 
@@ -75,10 +93,17 @@ std::vector<const proto::Border*> FenceBarrier::collect_first_round(MonotonicTim
 
 void FenceBarrier::advance_first_round(MonotonicTime current_time) {
   const std::vector<const proto::Border*> missing_borders = collect_first_round(current_time);
-  if (missing_borders.empty()) {
+  if (rounds_->needs_marker) {
+    // Borders that lack the witnesses' marker cannot start without a controller, so none is written
+    // while the rounds cannot pass.
+    if (can_skip_missing_borders() || are_missing_borders_removed()) {
+      rounds_->needs_marker = false;
+      rounds_->target_sequence = witnesses_.repeat_marker();
+    }
+  } else if ((missing_borders.empty() && is_witnessed()) || advance_permit_wait(current_time)) {
     start_second_round(current_time);
-  } else if (has_fence_command_ && current_time >= fence_retry_time_ &&
-             can_skip_missing_borders() &&
+  } else if (options_.has_fence_command && current_time >= fence_retry_time_ &&
+             has_requested_work() && is_witnessed() && can_skip_missing_borders() &&
              std::ranges::all_of(missing_borders, [&](const proto::Border* border) {
                return may_power_off(*border, current_time);
              })) {
@@ -87,6 +112,30 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
         fmt::format("running the fence command for {}", fmt::join(missing_borders_, ", ")));
     output_.run_fence_command(rounds_->fence_id, missing_borders_);
   }
+}
+
+bool FenceBarrier::advance_permit_wait(MonotonicTime current_time) {
+  std::optional<PermitWait>& wait = rounds_->permit_wait;
+  if (wait && !std::ranges::includes(rounds_->boot_ids, wait->boot_ids)) {
+    wait.reset();
+  }
+  const bool can_skip_borders =
+      is_established(witnesses_.get_marker()) && is_witnessed() && can_skip_missing_borders();
+  const bool can_skip_witnesses =
+      missing_borders_.empty() &&
+      view_.log.get_revealed_revision().sequence >= rounds_->target_sequence;
+  if (!wait && (can_skip_borders || can_skip_witnesses)) {
+    wait = {current_time + get_permit_wait(options_.permit_duration), rounds_->boot_ids};
+  }
+  if (!wait || current_time < wait->end_time) {
+    return false;
+  }
+  output_.log_event(fmt::format("the fence rounds continue without {}",
+                                missing_borders_.empty()
+                                    ? "the witnesses"
+                                    : fmt::to_string(fmt::join(missing_borders_, ", "))));
+  rounds_->boot_ids = std::move(wait->boot_ids);
+  return true;
 }
 
 void FenceBarrier::handle_fence_result(std::uint64_t fence_id, bool is_success,
@@ -117,12 +166,16 @@ Status FenceBarrier::confirm_down(const std::vector<std::string>& names,
   }
   // Only an operator may skip a removed border that is more than a third of the participants: its
   // disk and one old disk would form a quorum for a cold start, so its data must be erased.
-  const bool is_only_removed_border =
-      missing_borders_.size() == 1 &&
-      view_.get_state().find_member_border(missing_borders_.front()) == nullptr;
-  if (!is_only_removed_border && !can_skip_missing_borders()) {
+  if (!can_skip_missing_borders() &&
+      (missing_borders_.size() > 1 || !are_missing_borders_removed())) {
     return make_error("{} of {} borders are silent, and at most a third may be confirmed down",
                       missing_borders_.size(), get_participants().size());
+  }
+  if (!is_witnessed() && (missing_borders_.empty() || !are_missing_borders_removed())) {
+    return make_error(
+        "too few witnesses have confirmed the fence: start the hosts that are down, or delete {} "
+        "and erase its data directory first",
+        fmt::join(names, ", "));
   }
   start_second_round(current_time);
   return {};
@@ -165,7 +218,20 @@ void FenceBarrier::track_silent_borders(MonotonicTime current_time) {
 }
 
 bool FenceBarrier::can_skip_missing_borders() const {
-  return missing_borders_.size() <= static_cast<std::size_t>(get_participants().size()) / 3;
+  return std::ssize(missing_borders_) <= count_skippable_borders(get_participants().size());
+}
+
+bool FenceBarrier::are_missing_borders_removed() const {
+  return std::ranges::none_of(missing_borders_, [&](const std::string& name) {
+    return view_.get_state().find_member_border(name) != nullptr;
+  });
+}
+
+bool FenceBarrier::is_witnessed() const {
+  // An unrevealed marker may be lost, and with it the witnesses that it names.
+  return !witnesses_.get_marker().has_position() ||
+         (!rounds_->needs_marker && witnesses_.is_witnessed(rounds_->target_sequence) &&
+          view_.log.get_revealed_revision().sequence >= rounds_->target_sequence);
 }
 
 bool FenceBarrier::has_timed_out(const proto::Border& border, MonotonicTime current_time) const {
@@ -179,7 +245,8 @@ bool FenceBarrier::may_power_off(const proto::Border& border, MonotonicTime curr
 }
 
 std::optional<Alert> FenceBarrier::get_alert(MonotonicTime current_time) const {
-  if (!waiting_time_ || current_time - *waiting_time_ < kAlertDelay || missing_borders_.empty()) {
+  if (!waiting_time_ || current_time - *waiting_time_ < kAlertDelay || missing_borders_.empty() ||
+      (rounds_ && rounds_->permit_wait)) {
     return std::nullopt;
   }
   return Alert{

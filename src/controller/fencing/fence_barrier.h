@@ -6,25 +6,33 @@
 #include <vector>
 
 #include "base/random.h"
+#include "controller/fencing/witness_planner.h"
+#include "controller/interface/controller_options.h"
 #include "controller/nodes/cluster_view.h"
 
 namespace blocknat::controller {
 
-/// What has passed both rounds: the fences, or if there are none, the membership change.
+/// What has passed both rounds. It is the membership change alone, if there is one.
 struct BarrierResult {
   std::vector<LeaseReference> fenced_leases;
+  bool settles_witnesses = false;
 };
 
-/// Collects the two rounds of border reports that a fence or a membership change needs (S7, S8).
+/// Collects the two rounds of border reports that a fence, or a change of the borders or witnesses,
+/// needs (S7, S8). Once the log has a marker, the first round also covers the witnesses. It may
+/// lack either them or a third of the borders, and then waits for the permits to expire.
+///
 /// Its progress belongs to one leader, and a new leader starts again.
 class FenceBarrier {
  public:
-  FenceBarrier(ClusterView view, ControllerOutput& output, Random& random, bool has_fence_command)
-      : view_(view), output_(output), random_(random), has_fence_command_(has_fence_command) {}
+  FenceBarrier(ClusterView view, WitnessPlanner& witnesses, ControllerOutput& output,
+               Random& random, const ControllerOptions& options)
+      : view_(view), witnesses_(witnesses), output_(output), random_(random), options_(options) {}
 
   /// Starts or advances the rounds. No record may be staged. Fences wait while a membership change
   /// is unsettled.
   std::optional<BarrierResult> advance_rounds(MonotonicTime current_time);
+  bool is_idle() const { return !rounds_; }
   /// Abandons the rounds in progress. Must follow each membership change.
   void reset_rounds() { rounds_.reset(); }
   /// Takes the operator's word that `names` are down now. Fails unless the first round is waiting
@@ -40,33 +48,52 @@ class FenceBarrier {
   std::optional<Alert> get_alert(MonotonicTime current_time) const;
 
  private:
+  using BootIds = std::map<std::string, std::uint64_t>;
+
+  /// The borders that had reported when the wait for the others' permits began.
+  struct PermitWait {
+    MonotonicTime end_time;
+    BootIds boot_ids;
+  };
+
   struct Rounds {
     std::uint64_t target_sequence = 0;
+    /// True until a marker has been staged, which then is `target_sequence`.
+    bool needs_marker = false;
     MonotonicTime phase_time;
     BarrierResult result;
     /// The boot ID of each border in the first round.
-    std::map<std::string, std::uint64_t> boot_ids;
+    BootIds boot_ids;
+    std::optional<PermitWait> permit_wait;
     /// Nonzero while the fence command runs.
     std::uint64_t fence_id = 0;
     /// Nonzero in the second round.
     std::uint64_t round_token = 0;
   };
 
+  /// Returns whether a fence or a change of the border membership is waiting.
+  bool has_requested_work() const;
+  bool should_restart_rounds(MonotonicTime current_time) const;
   void start_rounds(MonotonicTime current_time);
   /// Records the boot IDs of the borders that have reported, and returns the other members.
   std::vector<const proto::Border*> collect_first_round(MonotonicTime current_time);
   void advance_first_round(MonotonicTime current_time);
+  /// Returns whether the wait has ended, and then keeps only the borders that preceded it.
+  bool advance_permit_wait(MonotonicTime current_time);
   void start_second_round(MonotonicTime current_time);
   std::optional<BarrierResult> advance_second_round();
   const google::protobuf::RepeatedPtrField<proto::Border>& get_participants() const;
+  bool is_witnessed() const;
   bool can_skip_missing_borders() const;
+  bool are_missing_borders_removed() const;
   bool may_power_off(const proto::Border& border, MonotonicTime current_time) const;
   bool has_timed_out(const proto::Border& border, MonotonicTime current_time) const;
 
   ClusterView view_;
+  WitnessPlanner& witnesses_;
   ControllerOutput& output_;
   Random& random_;
-  bool has_fence_command_;
+  const ControllerOptions& options_;
   std::optional<Rounds> rounds_;
   std::optional<MonotonicTime> waiting_time_;
   std::vector<std::string> missing_borders_;

@@ -10,11 +10,12 @@ constexpr Duration kSilenceCheckInterval = 250ms;
 }  // namespace
 
 Revoker::Revoker(ClusterView view, EntryBuilder& builder, ControllerOutput& output, Random& random,
-                 bool has_fence_command, MonotonicTime current_time)
+                 const ControllerOptions& options, MonotonicTime current_time)
     : view_(view),
       builder_(builder),
       output_(output),
-      barrier_(view, output, random, has_fence_command),
+      witnesses_(view, builder, output),
+      barrier_(view, witnesses_, output, random, options),
       silence_monitor_(view, current_time),
       silence_check_time_(current_time) {
   for (const LeaseReference& lease :
@@ -30,6 +31,8 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
     start_quarantine({.key = change.key, .lease_id = change.lease_id}, current_time);
   }
   barrier_.track_silent_borders(current_time);
+  witnesses_.track_borders(current_time);
+  witnesses_.plan_durability(current_time);
   if (fenced_blocks_.is_empty()) {
     advance_barrier(current_time);
   }
@@ -76,9 +79,19 @@ void Revoker::advance_barrier(MonotonicTime current_time) {
   const std::optional<BarrierResult> result = barrier_.advance_rounds(current_time);
   if (!result) {
     change_membership(current_time);
-    return;
+  } else {
+    apply_barrier_result(*result, current_time);
   }
-  for (const LeaseReference& lease : result->fenced_leases) {
+  if (barrier_.is_idle()) {
+    witnesses_.plan_witnesses(current_time);
+  }
+}
+
+void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime current_time) {
+  if (result.settles_witnesses) {
+    witnesses_.settle_witnesses();
+  }
+  for (const LeaseReference& lease : result.fenced_leases) {
     fenced_blocks_.add_lease(lease, current_time);
   }
   if (view_.is_membership_changing()) {

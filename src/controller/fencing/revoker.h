@@ -8,11 +8,11 @@
 namespace blocknat::controller {
 
 /// The leader's side of S7 and S8: fences the leases of silent hosts, takes fenced blocks through
-/// the rounds and the quarantine, and changes the border membership.
+/// the rounds and the quarantine, and changes the border membership and the witnesses.
 class Revoker {
  public:
   Revoker(ClusterView view, EntryBuilder& builder, ControllerOutput& output, Random& random,
-          bool has_fence_command, MonotonicTime current_time);
+          const ControllerOptions& options, MonotonicTime current_time);
 
   /// Stages the records that are due. No record may be staged yet. Call it on every tick.
   void plan_revocations(MonotonicTime current_time);
@@ -20,10 +20,12 @@ class Revoker {
   Status confirm_borders_down(const std::vector<std::string>& names, MonotonicTime current_time);
 
   FenceBarrier& get_barrier() { return barrier_; }
+  const WitnessPlanner& get_witnesses() const { return witnesses_; }
   std::vector<Alert> get_alerts(MonotonicTime current_time) const;
 
  private:
   void advance_barrier(MonotonicTime current_time);
+  void apply_barrier_result(const BarrierResult& result, MonotonicTime current_time);
   void change_membership(MonotonicTime current_time);
   void stage_membership(proto::BorderMembership membership);
   void start_quarantine(const LeaseReference& lease, MonotonicTime current_time);
@@ -32,6 +34,7 @@ class Revoker {
   ClusterView view_;
   EntryBuilder& builder_;
   ControllerOutput& output_;
+  WitnessPlanner witnesses_;
   FenceBarrier barrier_;
   SilenceMonitor silence_monitor_;
   TransitionQueue fenced_blocks_{BlockState::Fencing};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "state/permit_rules.h"
 
 namespace blocknat::controller {
 
@@ -19,6 +20,7 @@ struct ControllerOptions {
   std::uint64_t seed = 0;
   /// Whether ControllerOutput::run_fence_command may be called.
   bool has_fence_command = false;
+  Duration permit_duration = kPermitDuration;
   std::size_t max_entries_per_checkpoint = 4000;
 };
 

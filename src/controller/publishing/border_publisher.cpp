@@ -28,6 +28,10 @@ void BorderPublisher::handle_report(SessionId session_id, const proto::BorderRep
               .heartbeat_time = current_time,
               .confirmation_token = is_caught_up ? 0 : loader_.request_read()};
   }
+  if (std::exchange(stream.permit_token, report.permit_token()) != report.permit_token() &&
+      report.permit_token() != 0) {
+    stream.permit_read_token = loader_.request_read();
+  }
   stream.report_time = current_time;
   stream.is_caught_up = is_caught_up;
   if (std::exchange(stream.applied_revision, applied_revision) != applied_revision) {
@@ -69,6 +73,11 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
     if (stream.is_confirmed && !stream.is_caught_up) {
       *update.mutable_confirmed_head() = to_proto(stream.confirmed_head);
       update.set_confirmed_boot_id(stream.boot_id);
+    }
+    if (stream.permit_token != 0 && can_publish_log() &&
+        loader_.is_read_complete(stream.permit_read_token)) {
+      update.set_permit_token(stream.permit_token);
+      *update.mutable_permit_head() = update.head();
     }
     stream.heartbeat_time = current_time + kHeartbeatInterval;
     output_.send_border_update(session_id, update);

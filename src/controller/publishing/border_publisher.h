@@ -49,6 +49,9 @@ class BorderPublisher {
     ReadToken confirmation_token = 0;
     Revision confirmed_head;
     bool is_confirmed = false;
+    /// The border's request for a permit (S8), and the quorum read that answers it.
+    std::uint64_t permit_token = 0;
+    ReadToken permit_read_token = 0;
   };
 
   void add_log_data(Stream& stream, bool is_leader, MonotonicTime current_time,

@@ -1,0 +1,246 @@
+#include "sim/deterministic/outages.h"
+
+#include "sim/deterministic/stepping.h"
+
+namespace blocknat::deterministic {
+namespace {
+
+/// The limit of P4.
+constexpr Duration kMaxReplyLoss = 2s;
+constexpr Duration kGrantTimeout = 10s;
+
+using Nodes = std::vector<Node*>;
+
+/// Returns `count` different elements of `nodes`.
+Nodes draw_nodes(World& world, auto& nodes, std::size_t count) {
+  const std::size_t first_index = world.random.draw_below(nodes.size());
+  Nodes drawn_nodes;
+  while (drawn_nodes.size() < count) {
+    drawn_nodes.push_back(&nodes[(first_index + drawn_nodes.size()) % nodes.size()]);
+  }
+  return drawn_nodes;
+}
+
+void kill_nodes(World& world, const Nodes& nodes) {
+  for (Node* node : nodes) {
+    node->kill(world.random.draw_bool(0.5));
+  }
+}
+
+void kill_controllers(World& world) {
+  kill_nodes(world, draw_nodes(world, world.controllers, world.controllers.size()));
+}
+
+/// Cuts both directions between `first` and `second` if `change` is 1, and restores them if -1.
+void change_partition(World& world, const Node& first, const Node& second, int change) {
+  world.network.change_partition(first, second, change);
+  world.network.change_partition(second, first, change);
+}
+
+/// Gives `host` a new incarnation that cannot prove the old one dead, which fences its leases.
+void reinstall_host(World& world, Node& host) {
+  world.workload.exempt_host(host, world.scheduler.get_time());
+  host.kill(true);
+  host.start(DiskState::Empty);
+}
+
+Status check_forwarding(const World& world) {
+  for (const BorderNode& border : world.borders) {
+    if (border.is_alive() && !border.is_forwarding()) {
+      return make_error("{} does not forward", border.get_name());
+    }
+  }
+  return {};
+}
+
+Status check_witnesses(World& world) {
+  BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
+  const proto::WitnessMarker& marker = state->get_witness_marker();
+  if (!marker.settled() || marker.reduced_durability() ||
+      marker.witnesses_size() != std::ssize(world.hosts) ||
+      !state->get_border_membership().settled() ||
+      state->get_border_membership().members_size() != std::ssize(world.borders)) {
+    return make_error("not every host is a witness, or not every border a member");
+  }
+  return {};
+}
+
+void require_commit(World& world) {
+  world.region.change_floor();
+  run_until(world, "no_grants", kGrantTimeout, [&]() -> Status {
+    BLOCKNAT_RETURN_IF_ERROR(get_committed_state(world));
+    return world.region.is_applied() ? Status() : make_error("the manifest is not applied");
+  });
+}
+
+Status check_fences(World& world) {
+  BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
+  const std::size_t count = state->get_leases().get_fencing_count();
+  return count == 0 ? Status() : make_error("{} blocks stay fencing", count);
+}
+
+void require_fences(World& world) {
+  run_for(world, 1s);
+  run_until(world, "no_reclamation", 3 * get_permit_wait(world.permit_duration) + 5s,
+            [&] { return check_fences(world); });
+}
+
+/// The controllers and some borders stay down, and the other borders restart together.
+void restart_remaining_borders(World& world) {
+  const Nodes borders = draw_nodes(world, world.borders, world.borders.size());
+  const std::size_t restart_count = 1 + world.random.draw_below(borders.size());
+  kill_controllers(world);
+  run_for(world, world.random.draw_duration(0s, 1s));
+  kill_nodes(world, borders);
+  // One disk is enough only while the witnesses remember a forwarding border.
+  if (restart_count > 1 && world.random.draw_bool(0.5)) {
+    run_for(world, 2 * world.permit_duration);
+  }
+  std::for_each_n(borders.begin(), restart_count, [](Node* border) { border->start(); });
+  run_until(world, "no_restart", kMaxReplyLoss, [&] { return check_forwarding(world); });
+  world.count_event("border restarts without a controller");
+}
+
+/// One border outlives the controllers and its peers by several permits.
+void keep_one_border(World& world) {
+  kill_controllers(world);
+  kill_nodes(world, draw_nodes(world, world.borders, world.borders.size() - 1));
+  const Duration end_time = world.scheduler.get_time() + 3 * world.permit_duration;
+  while (world.scheduler.get_time() < end_time && world.result.violation.empty()) {
+    run_until(world, "expired_permit", 0s, [&] { return check_forwarding(world); });
+  }
+}
+
+/// A bare majority of the controllers needs a cold start while a minority of the borders is down.
+void restart_second_controller(World& world) {
+  const Nodes controllers = draw_nodes(world, world.controllers, world.controllers.size() / 2 + 1);
+  kill_nodes(world, draw_nodes(world, world.borders, (world.borders.size() - 1) / 2));
+  kill_nodes(world, {controllers.begin() + 1, controllers.end()});
+  run_for(world, world.random.draw_duration(0s, 2s));
+  kill_nodes(world, {controllers.front()});
+  controllers.front()->start();
+  require_commit(world);
+  world.count_event("cold starts of a bare majority");
+}
+
+/// A bare majority of the controllers continues with a third of the borders. One of them then
+/// returns with an old disk, beside the nodes that have missed those entries.
+void reduce_durability(World& world) {
+  std::ranges::for_each(world.nodes, &Node::back_up_disk);
+  const Nodes controllers = draw_nodes(world, world.controllers, world.controllers.size());
+  const Nodes absent_controllers(controllers.begin(), controllers.begin() + controllers.size() / 2);
+  const Nodes absent_borders = draw_nodes(world, world.borders, world.borders.size() * 2 / 3);
+  kill_nodes(world, absent_controllers);
+  kill_nodes(world, absent_borders);
+  require_commit(world);
+  world.count_event("commits on a third of the borders");
+
+  Node& old_controller = *controllers.back();
+  kill_controllers(world);
+  kill_nodes(world, draw_nodes(world, world.borders, world.borders.size()));
+  old_controller.start(DiskState::Old);
+  for (const Nodes& nodes : {absent_controllers, absent_borders}) {
+    std::ranges::for_each(nodes, [](Node* node) { node->start(); });
+  }
+  run_for(world, 4s);
+}
+
+/// A fence skips a dead border, which then starts with only an old disk beside it.
+void skip_dead_border(World& world) {
+  if (world.borders.size() < 3) {
+    return;
+  }
+  std::ranges::for_each(world.nodes, &Node::back_up_disk);
+  const Nodes borders = draw_nodes(world, world.borders, world.borders.size());
+  borders.front()->kill(true);
+  reinstall_host(world, world.draw_element(world.hosts));
+  require_fences(world);
+  world.count_event("reclamations beside a dead border");
+
+  kill_controllers(world);
+  kill_nodes(world, borders);
+  borders.front()->start();
+  borders.back()->start(DiskState::Old);
+  run_for(world, kMaxReplyLoss);
+}
+
+/// A fence passes without most witnesses, which then are all that a border with an old disk hears.
+void skip_witnesses(World& world) {
+  std::ranges::for_each(world.nodes, &Node::back_up_disk);
+  const Nodes hosts = draw_nodes(world, world.hosts, world.hosts.size());
+  const auto isolate_hosts = [&](int change) {
+    for (const Node* host : std::span(hosts).subspan(1)) {
+      for (const Node* node : world.nodes) {
+        change_partition(world, *host, *node, node != host ? change : 0);
+      }
+      world.workload.record_silence(*host, world.scheduler.get_time() + 1h);
+    }
+  };
+  isolate_hosts(1);
+  reinstall_host(world, *hosts.front());
+  require_fences(world);
+
+  kill_controllers(world);
+  kill_nodes(world, draw_nodes(world, world.borders, world.borders.size()));
+  hosts.front()->pause();
+  world.workload.record_silence(*hosts.front(), world.scheduler.get_time() + 1h);
+  isolate_hosts(-1);
+  world.draw_element(world.borders).start(DiskState::Old);
+  run_for(world, kMaxReplyLoss);
+  hosts.front()->resume();
+}
+
+/// A border leaves and joins again, with a new ID, while one host has no controller.
+void replace_border(World& world) {
+  const HostNode& host = world.draw_element(world.hosts);
+  const auto isolate_host = [&](int change) {
+    for (const Node& controller : world.controllers) {
+      change_partition(world, host, controller, change);
+    }
+  };
+  const auto declare_borders = [&](const Node* absent_border) {
+    const std::size_t count = world.borders.size() - (absent_border != nullptr ? 1 : 0);
+    world.region.declare_borders(absent_border);
+    run_until(world, "no_membership_change", kGrantTimeout, [&]() -> Status {
+      BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
+      return std::cmp_equal(state->get_border_membership().members_size(), count)
+                 ? Status()
+                 : make_error("the membership does not have {} borders", count);
+    });
+    run_until(world, "stale_membership", kMaxReplyLoss, [&]() -> Status {
+      const agent::BorderMonitor& borders = host.get_agent().get_services().borders;
+      return borders.list_addresses().size() == count && borders.count_forwarding_borders() == count
+                 ? Status()
+                 : make_error("{} does not use {} borders", host.get_name(), count);
+    });
+  };
+  isolate_host(1);
+  declare_borders(&world.draw_element(world.borders));
+  declare_borders(nullptr);
+  isolate_host(-1);
+  world.count_event("borders learned without a controller");
+}
+
+}  // namespace
+
+void run_outage(World& world) {
+  static constexpr std::array kOutages{restart_remaining_borders,
+                                       keep_one_border,
+                                       restart_second_controller,
+                                       reduce_durability,
+                                       skip_dead_border,
+                                       skip_witnesses,
+                                       replace_border};
+  run_until(world, "no_witnesses", 3 * get_permit_wait(world.permit_duration) + 10s,
+            [&] { return check_witnesses(world); });
+  // A border that the fence command has powered off starts again within this time.
+  run_for(world, 2500ms);
+  if (world.result.violation.empty()) {
+    world.workload.offer_traffic(world.scheduler.get_time() + 3s);
+    run_for(world, world.random.draw_duration(0s, 1s));
+    world.draw_element(kOutages)(world);
+  }
+  std::ranges::for_each(world.nodes, [](Node* node) { node->start(); });
+}
+
+}  // namespace blocknat::deterministic

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sim/deterministic/world.h"
+
+namespace blocknat::deterministic {
+
+/// Takes nodes of a healthy region down, and checks that the others do their work or wait as the
+/// rules require. Afterwards every node runs again.
+void run_outage(World& world);
+
+}  // namespace blocknat::deterministic

@@ -1,0 +1,46 @@
+#include "border/replication/permit.h"
+
+#include "state/permit_rules.h"
+
+namespace blocknat::border {
+
+void Permit::renew_from_peers(const ClusterState& state, std::string_view border_name,
+                              const PeerMap& peers, MonotonicTime current_time) {
+  const auto get_time = [&](const proto::Border& member) {
+    if (member.name() == border_name) {
+      return current_time;
+    }
+    const auto peer = peers.find(member.name());
+    return peer == peers.end() || state.get_revision().is_before(peer->second.marker)
+               ? kNever
+               : clock_.decode_token(peer->second.returned_token, current_time).value_or(kNever);
+  };
+  const auto get_set_time = [&](const auto& members) {
+    return get_quorum_time(members, count_skippable_borders(members.size()), get_time);
+  };
+  const proto::BorderMembership& membership = state.get_border_membership();
+  const MonotonicTime time = get_set_time(membership.members());
+  renew(membership.previous_members().empty()
+            ? time
+            : std::min(time, get_set_time(membership.previous_members())));
+}
+
+void Permit::record_update(const proto::BorderUpdate& update) {
+  if (store_request_ && !store_request_->head && update.permit_token() == store_request_->token) {
+    store_request_->head = from_proto(update.permit_head());
+  }
+}
+
+void Permit::renew_from_store(const Revision& applied, MonotonicTime current_time) {
+  if (store_request_ && store_request_->head && !applied.is_before(*store_request_->head)) {
+    renew(store_request_->time);
+  }
+  const MonotonicTime required_time = get_required_time(current_time);
+  if (evidence_time_ >= required_time) {
+    store_request_.reset();
+  } else if (!store_request_ || store_request_->time < required_time) {
+    store_request_ = {.time = current_time, .token = clock_.encode_time(current_time)};
+  }
+}
+
+}  // namespace blocknat::border
