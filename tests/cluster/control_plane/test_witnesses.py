@@ -23,6 +23,12 @@ def wait_for_witnesses(cluster, host_count=3):
     return cluster
 
 
+def get_status(cluster, name):
+    """Reads /status inside the node's namespace, which works during a partition."""
+    url = f"http://{cluster.get_nodes()[name]['metrics']}/status"
+    return json.loads(cluster.run_in(name, "curl", "--silent", "--noproxy", "*", url).stdout)
+
+
 def restart_nodes(cluster, *names):
     cluster.run_cli("dev", "power-off", *names)
     cluster.run_cli("dev", "start", *names)
@@ -103,7 +109,7 @@ def test_nodes_serve_from_read_only_disks(cluster):
     with mount_read_only(disk_directory / "border-0"), mount_read_only(disk_directory / "controller-0"):
         cluster.run_cli("dev", "start", "border-0", *CONTROLLERS)
         assert_new_vm_gets_a_grant(cluster)
-        wait_until(lambda: cluster.get_metric("controller-0", "blocknat_controller_ready") == 1)
+        wait_until(lambda: get_status(cluster, "controller-0")["ready"])
         with expect_reply_gap(cluster):
             cluster.run_cli("dev", "power-off", "border-1", "border-2")
         assert "Read-only file system" in (cluster.log_directory / "border-0.log").read_text()
@@ -158,5 +164,4 @@ def test_fence_waits_out_a_silent_border_and_a_lone_border_keeps_forwarding(crea
         wait_until(lambda: has_reply(split, "buyer"), timeout=2 * PERMIT_WAIT + 20, description="the reclamation")
         assert time.monotonic() - partition_time > PERMIT_DURATION
 
-    status = split.run_in("border-0", "curl", "-s", f"http://{split.get_nodes()['border-0']['metrics']}/status").stdout
-    assert json.loads(status)["condition"] == "catching_up"
+    assert get_status(split, "border-0")["condition"] == "catching_up"
