@@ -87,7 +87,8 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
       connections_[name] = std::make_shared<EtcdConnection>(address, name != options_.name, tls_);
       peer_endpoints.push_back({address, kStorePeerPort});
     }
-    if (options_.relays_peer_traffic) {
+    // No member runs on a read-only disk.
+    if (options_.relays_peer_traffic && ::access(directory_->get_path().c_str(), W_OK) == 0) {
       BLOCKNAT_ASSIGN_OR_RETURN(
           relay, LinkFaultRelay::start(directory_->get_path(),
                                        options_.controllers.at(options_.name), peer_endpoints));
