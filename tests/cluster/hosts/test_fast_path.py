@@ -271,7 +271,7 @@ def test_killed_and_restarted_agent_loses_no_packet(start_cluster, attachment):
         cluster.run_cli("dev", "kill", "host-0")
         assert_connected(*TcpServer(cluster).open_pairs("vm-0"))
         cluster.run_cli("dev", "start", "host-0")
-        wait_until(lambda: "vm=vm-0 attached" in (cluster.log_directory / "host-0.log").read_text().split("started")[-1])
+        wait_until(lambda: (cluster.log_directory / "host-0.log").read_text().count("started on") == 2)
         wait_until(lambda: cluster.get_metric("host-0", "blocknat_fast_path_enabled"))
 
 
