@@ -8,11 +8,11 @@
 #include "agent_runtime/declaration_file.h"
 #include "agent_runtime/fast_path_driver.h"
 #include "apps/agent/configuration.h"
-#include "apps/agent/device_manager.h"
 #include "apps/agent/flow_log.h"
 #include "apps/agent/host_lock.h"
 #include "apps/agent/socket_reader.h"
 #include "apps/agent/tunnel_sender.h"
+#include "attachment/device_manager.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/http/http.h"
 #include "io/session/session.h"
@@ -94,7 +94,7 @@ class AgentDaemon final : private AgentEnvironment {
   std::unique_ptr<AgentMemory> memory_;
   std::optional<DeclarationFile> declaration_file_;
   std::optional<fastpath::AgentFastPath> fast_path_;
-  DeviceManager devices_;
+  attachment::DeviceManager devices_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
   Timer core_timer_;

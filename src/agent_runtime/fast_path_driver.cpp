@@ -15,7 +15,7 @@ constexpr Duration kIdleDelay = 3s;
 /// A daemon that is this late counts as dead.
 constexpr Duration kMaxLateness = 700ms;
 /// By then a restarted agent has opened the interfaces that still exist.
-constexpr Duration kInheritanceTimeout = 5s;
+constexpr Duration kInheritanceTimeout = 2s;
 /// Until it has probed them, a restarted agent knows less about the borders than its predecessor.
 constexpr Duration kRouteInheritanceTimeout = 300ms;
 
@@ -68,7 +68,7 @@ void FastPathDriver::handle_programs(fastpath::Mode mode, Result<fastpath::BpfOb
 
 void FastPathDriver::disable_programs() {
   fast_path_.disable_programs();
-  inheritance_timer_.set_timeout(0s);
+  inheritance_timer_.set_timeout(kInheritanceTimeout);
 }
 
 void FastPathDriver::apply_core_changes(MonotonicTime current_time) {
