@@ -227,40 +227,11 @@ constexpr void advance_synchronized_state(TcpConnection& connection) {
   }
 }
 
-/// Validates and records a segment. `window_scale` matters only for a SYN-ACK.
+/// Handles a segment with the ACK flag, other than a reset, after the first SYN-ACK.
 template <Direction PacketDirection>
-[[gnu::always_inline]] constexpr TcpVerdict advance_tcp_state(TcpConnection& connection,
-                                                              TcpSegment segment,
-                                                              uint8_t window_scale) {
+constexpr TcpVerdict handle_acknowledgment(TcpConnection& connection, TcpPeerState& sender,
+                                           TcpPeerState& receiver, TcpSegment segment) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
-  TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
-  TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
-  if (connection.state == FlowState::Established &&
-      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) [[likely]] {
-    connection.flags &= static_cast<uint8_t>(kIsOutbound ? ~kHasNewSyn : ~0);
-    return track_tcp_segment(sender, receiver, segment) ? TcpVerdict::Forward
-                                                        : TcpVerdict::OutOfWindow;
-  }
-  if (kIsOutbound && is_initial_syn(segment.flags)) {
-    return handle_repeated_syn(connection, segment);
-  }
-  const bool answers_new_syn =
-      !kIsOutbound && (connection.flags & kHasNewSyn) && (segment.flags & kTcpAck) &&
-      (segment.flags & (connection.state == FlowState::Closed ? kTcpSyn : kTcpSyn | kTcpRst)) &&
-      matches_syn_digest(segment, connection.syn_digest);
-  if (answers_new_syn) {
-    // The peer has forgotten the connection too.
-    connection.vm.end = connection.remote.acknowledgment = segment.acknowledgment;
-  }
-  if (connection.state == FlowState::Opening || answers_new_syn) {
-    return advance_opening_state(connection, PacketDirection, segment, window_scale);
-  }
-  if (segment.flags & kTcpRst) {
-    return handle_reset(connection, PacketDirection, sender, receiver, segment.sequence);
-  }
-  if (!(segment.flags & kTcpAck)) {
-    return TcpVerdict::OutOfWindow;
-  }
   if (connection.state == FlowState::SynReceived) {
     // A server with SYN cookies may answer a repeated SYN with another sequence number. Both
     // SYN-ACKs pass, and the VM's acknowledgment shows which one it accepted.
@@ -294,6 +265,46 @@ template <Direction PacketDirection>
     advance_synchronized_state(connection);
   }
   return TcpVerdict::Forward;
+}
+
+/// Returns true if an inbound segment answers a SYN that the VM sent after the flow's first.
+constexpr bool answers_new_syn(const TcpConnection& connection, const TcpSegment& segment) {
+  const uint8_t answer_flags = connection.state == FlowState::Closed ? kTcpSyn : kTcpSyn | kTcpRst;
+  return (connection.flags & kHasNewSyn) && (segment.flags & kTcpAck) &&
+         (segment.flags & answer_flags) && matches_syn_digest(segment, connection.syn_digest);
+}
+
+/// Validates and records a segment. `window_scale` matters only for a SYN-ACK.
+template <Direction PacketDirection>
+[[gnu::always_inline]] constexpr TcpVerdict advance_tcp_state(TcpConnection& connection,
+                                                              TcpSegment segment,
+                                                              uint8_t window_scale) {
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
+  TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
+  if (connection.state == FlowState::Established &&
+      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck) [[likely]] {
+    connection.flags &= static_cast<uint8_t>(kIsOutbound ? ~kHasNewSyn : ~0);
+    return track_tcp_segment(sender, receiver, segment) ? TcpVerdict::Forward
+                                                        : TcpVerdict::OutOfWindow;
+  }
+  if (kIsOutbound && is_initial_syn(segment.flags)) {
+    return handle_repeated_syn(connection, segment);
+  }
+  const bool is_restarted = !kIsOutbound && answers_new_syn(connection, segment);
+  if (is_restarted) {
+    // The peer has forgotten the connection too.
+    connection.vm.end = connection.remote.acknowledgment = segment.acknowledgment;
+  }
+  if (connection.state == FlowState::Opening || is_restarted) {
+    return advance_opening_state(connection, PacketDirection, segment, window_scale);
+  }
+  if (segment.flags & kTcpRst) {
+    return handle_reset(connection, PacketDirection, sender, receiver, segment.sequence);
+  }
+  return segment.flags & kTcpAck
+             ? handle_acknowledgment<PacketDirection>(connection, sender, receiver, segment)
+             : TcpVerdict::OutOfWindow;
 }
 
 /// Returns true if a segment outside the window passes all the same, as the endpoints need it to

@@ -136,6 +136,43 @@ inline TrackedWords& view_tracked_words(Flow& flow) {
   return *reinterpret_cast<TrackedWords*>(&flow.private_port);
 }
 
+/// Stores the words of `flow` that differ from `old_words` in `record`.
+inline void store_changed_words(Flow& flow, const TrackedWords& old_words, Flow& record) {
+#pragma unroll
+  for (uint32_t index = 0; index < sizeof old_words / sizeof(uint32_t); ++index) {
+    const uint32_t word = load_shared(view_tracked_words(flow).values[index]);
+    if (word != old_words.values[index]) {
+      store_shared(view_tracked_words(record).values[index], word);
+    }
+  }
+}
+
+/// Returns Forward if an inbound packet belongs to `context.flow`, and that passes packets.
+/// Otherwise a packet from its peer restarts the hold, with `control`.
+inline Verdict admit_inbound_packet(Context& context, const VmState& vm, Flow& record,
+                                    Control control) {
+  const Flow& flow = context.flow;
+  if (control.state == FlowState::Claimed || control.state == FlowState::Free) {
+    return Verdict::Contended;
+  }
+  if (flow.lease_id != context.lease_id) {
+    return Verdict::LeaseMismatch;
+  }
+  if (!is_forwarding(control.state) || control.guest_epoch != vm.guest_epoch) {
+    if (!is_from_former_peer(context)) {
+      return Verdict::OutOfWindow;
+    }
+    return commit_control(context, record, control) ? Verdict::Held : Verdict::Contended;
+  }
+#ifdef __bpf__
+  if (flow.control.get_age_ms(control.time_ms) >
+      vm.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
+    return Verdict::Expired;
+  }
+#endif
+  return Verdict::Forward;
+}
+
 /// Applies the packet to `context.flow`, and commits the result to its record.
 template <Direction PacketDirection>
 Verdict update_flow(Context& context) {
@@ -149,27 +186,12 @@ Verdict update_flow(Context& context) {
   const uint32_t time_ms = context.get_time_ms();
   Control control = flow.control;
   control.time_ms = control.get_age_ms(time_ms) > 0 ? time_ms : control.time_ms;
-  if constexpr (PacketDirection == Direction::Inbound) {
-    if (old_state == FlowState::Claimed || old_state == FlowState::Free) {
-      return Verdict::Contended;
-    }
-    if (flow.lease_id != context.lease_id) {
-      return Verdict::LeaseMismatch;
-    }
-    if (!is_forwarding(old_state) || control.guest_epoch != vm->guest_epoch) {
-      if (!is_from_former_peer(context)) {
-        return Verdict::OutOfWindow;
-      }
-      return commit_control(context, *record, control) ? Verdict::Held : Verdict::Contended;
-    }
-#ifdef __bpf__
-    if (flow.control.get_age_ms(time_ms) >
-        vm->timeouts.get_idle_timeout_ms(flow.protocol, old_state)) {
-      return Verdict::Expired;
-    }
-#endif
+  Verdict verdict = PacketDirection == Direction::Inbound
+                        ? admit_inbound_packet(context, *vm, *record, control)
+                        : Verdict::Forward;
+  if (verdict != Verdict::Forward) {
+    return verdict;
   }
-  Verdict verdict = Verdict::Forward;
   if (flow.protocol != IpProtocol::Tcp) {
     track_datagram<PacketDirection>(context.key, control);
   } else {
@@ -190,13 +212,7 @@ Verdict update_flow(Context& context) {
     }
     // A closed flow's record may pass to a new flow at any moment.
     if (control.state != FlowState::Closed || old_state != FlowState::Closed) {
-#pragma unroll
-      for (uint32_t index = 0; index < sizeof old_words / sizeof(uint32_t); ++index) {
-        const uint32_t word = load_shared(view_tracked_words(flow).values[index]);
-        if (word != old_words.values[index]) {
-          store_shared(view_tracked_words(*record).values[index], word);
-        }
-      }
+      store_changed_words(flow, old_words, *record);
     }
   }
   if (!commit_control(context, *record, control)) {

@@ -44,6 +44,7 @@ std::vector<PortUsage> Translator::list_port_usage() const {
     }
   }
   std::vector<PortUsage> list;
+  list.reserve(usages.size());
   for (const auto& [gateway_id, usage] : usages) {
     list.push_back({gateway_id, usage.leased_port_count,
                     std::min(usage.used_port_count, usage.leased_port_count)});

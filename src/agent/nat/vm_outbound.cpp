@@ -136,7 +136,8 @@ bool Vm::check_forwarding(const Packet& packet, const ParsedPacket& parsed) {
   } else {
     return true;
   }
-  if (parsed.kind != PacketKind::IcmpError && is_answerable(parsed.destination.address.get_value())) {
+  if (parsed.kind != PacketKind::IcmpError &&
+      is_answerable(parsed.destination.address.get_value())) {
     send_error(packet, error);
   }
   return false;

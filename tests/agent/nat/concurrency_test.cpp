@@ -25,7 +25,7 @@ class SharedStore : public HeapTableStore, public flow::FlowListener {
                                      std::uint32_t bucket_count) override {
     EXPECT_LE(bucket_count, kCapacity);
     flow::Bucket* const buckets = tables_.emplace_back(kCapacity).data();
-    flow::store_shared(view.tables[table], buckets);
+    std::atomic_ref(view.tables[table]).store(buckets);
     return buckets;
   }
   flow::Bucket* find_table(VmIndex /*vm_index*/, std::uint32_t table) override {

@@ -64,7 +64,7 @@ TEST_F(RestartTest, FinishesAnInterruptedResize) {
 
   EXPECT_EQ(store->find_state(vm)->tables.previous_bucket_count, 0U);
   EXPECT_EQ(get_counters().held_tuple_count, 0U);
-  for (std::uint16_t port = 1; port <= endpoints.size(); ++port) {
+  for (std::uint16_t port = 1; port <= last_client_port; ++port) {
     ASSERT_EQ(send_datagram(vm, port), endpoints[port - 1]);
     ASSERT_TRUE(send_inbound(make_udp_packet(kServer, endpoints[port - 1])));
   }
