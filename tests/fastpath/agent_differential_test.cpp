@@ -68,9 +68,6 @@ class TupleMapping {
     return converted;
   }
 
- private:
-  static constexpr std::uint16_t kUnleasedPort = 65535;
-
   /// A first fragment is parsed as a whole packet.
   static bool has_ports(const Bytes& packet, ParsedPacket& parsed) {
     if (parse_packet(packet, parsed) != ParseStatus::Ok || parsed.protocol == IpProtocol::Icmp ||
@@ -82,6 +79,9 @@ class TupleMapping {
     parsed.destination.port = ports.destination_port.get();
     return true;
   }
+
+ private:
+  static constexpr std::uint16_t kUnleasedPort = 65535;
 
   /// An ICMP error has the reversed tuple of the packet that it quotes.
   static bool parse_outbound_tuple(const Bytes& packet, ParsedPacket& parsed) {
@@ -193,13 +193,14 @@ class DifferentialRun {
     if (connection.packet_count == 0 || random_.draw_bool(0.05)) {
       connection = draw_connection();
     }
-    while (shifted_sockets_.contains({connection.client, connection.server})) {
-      connection = draw_connection();
-    }
     const bool is_outbound =
         connection.packet_count < 3 ? connection.packet_count != 1 : random_.draw_bool(0.5);
     const bool has_wrong_sender = random_.draw_bool(0.02);
     const Bytes packet = make_packet(connection, is_outbound);
+    if (has_shifted_tuple(packet)) {
+      connection.packet_count = 0;
+      return;
+    }
     if (is_outbound) {
       reference.send_from_vm(connection.vm_index ^ has_wrong_sender, packet);
       accelerated.send_from_vm(connection.vm_index ^ has_wrong_sender, packet);
@@ -230,11 +231,17 @@ class DifferentialRun {
   std::size_t outbound_error_count = 0;
 
  private:
+  bool has_shifted_tuple(const Bytes& packet) const {
+    ParsedPacket parsed;
+    return TupleMapping::has_ports(packet, parsed) &&
+           shifted_tuples_.contains({parsed.source, parsed.destination});
+  }
+
   /// Compares the agents' output for `input`, and stores the reference's in `expected`.
   void compare_sent_packets(const Bytes& input, std::vector<SentPacket>& expected) {
     expected = reference.take_sent_packets();
     std::vector<SentPacket> actual = accelerated.take_sent_packets();
-    // The agents' shifts differ, so the socket of a shifted SYN is not used again.
+    // The agents' shifts differ, so the tuples of a shifted SYN are not used again.
     SentPacket original{.lease_id = LeaseId(1), .bytes = input};
     if (ParsedPacket parsed; expected.size() == 1 && actual.size() == 1 &&
                              parse_packet(input, parsed) == ParseStatus::Ok &&
@@ -243,7 +250,8 @@ class DifferentialRun {
       if (SentPacket sent = expected[0]; mask_shift(sent) != upper_half) {
         expected[0] = sent;
         EXPECT_NE(mask_shift(actual[0]), upper_half);
-        shifted_sockets_.emplace(parsed.source, parsed.destination);
+        shifted_tuples_.emplace(parsed.source, parsed.destination);
+        shifted_tuples_.emplace(parsed.destination, read_plain_fields(sent.bytes.data()).source);
       }
     }
     ASSERT_TRUE(mask_public_ports(actual) == mask_public_ports(expected))
@@ -330,7 +338,7 @@ class DifferentialRun {
 
   Random random_;
   TupleMapping mapping_;
-  std::set<std::pair<Endpoint, Endpoint>> shifted_sockets_;
+  std::set<std::pair<Endpoint, Endpoint>> shifted_tuples_;
   std::array<Connection, 16> connections_;
 };
 
