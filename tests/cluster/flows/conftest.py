@@ -7,6 +7,8 @@ import pytest
 from flow_region import wait_for_floors
 from socket_load import start_load_server
 
+pytest.register_assert_rewrite("datagram_flows")
+
 
 @pytest.fixture
 def start_region(create_cluster, packet_path_arguments, tmp_path):

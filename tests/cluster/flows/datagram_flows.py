@@ -7,6 +7,7 @@ import struct
 import threading
 import time
 
+from socket_load import Load
 from tcp_pairs import SERVER_ADDRESS
 
 SO_RCVBUFFORCE = 33
@@ -90,3 +91,21 @@ class DatagramFlow:
             assert received[1] == self.public_endpoint
         assert received[1] == self.public_endpoint
         self.sent_count = 0
+
+
+@contextlib.contextmanager
+def expect_no_loss(cluster, vm_names, datagram_flows, rate=200):
+    """Keeps `datagram_flows` busy and opens `rate` TCP and UDP flows a second in each VM. No packet may be lost."""
+    def count_syn_retransmissions():
+        return {name: cluster.get_kernel_counter(name, "TcpExtTCPSynRetrans") for name in vm_names}
+
+    initial_counts = count_syn_retransmissions()
+    loads = {(name, protocol): Load(cluster, name, protocol, rate) for name in vm_names for protocol in ("tcp", "udp")}
+    with repeat_in_background(lambda: [flow.send_both_ways() for flow in datagram_flows], 0.002):
+        time.sleep(0.2)  # The loads start, however short the caller's step is.
+        yield
+    outcomes = {key: load.finish() for key, load in loads.items()}
+    assert {key: counts for key, counts in outcomes.items() if list(counts) != ["completed"]} == {}
+    for flow in datagram_flows:
+        flow.assert_no_loss()
+    assert count_syn_retransmissions() == initial_counts

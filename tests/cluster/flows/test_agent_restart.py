@@ -5,11 +5,11 @@ import socket
 
 import pytest
 
-from datagram_flows import DatagramFlow, repeat_in_background
+from datagram_flows import DatagramFlow, expect_no_loss, repeat_in_background
 from dev_cluster import wait_until
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, get_usage, list_leases, reload_agent,
                          wait_until_connected, wait_until_healthy)
-from socket_load import DNS_PORT, Load, expect_only_completions
+from socket_load import DNS_PORT, Load
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_connected
 
 VM_NAMES = ["web", "blog"]
@@ -19,25 +19,6 @@ VM_NAMES = ["web", "blog"]
 def cluster(start_region):
     return start_region([declare_gateway(name, index, block_size=1024, min_ports_per_vm=4096)
                          for index, name in enumerate(VM_NAMES, 1)], [declare_vm(name, name) for name in VM_NAMES])
-
-
-def start_agent(cluster):
-    """Returns when the agent translates: echo requests are answered only through the daemon."""
-    cluster.run_cli("dev", "start", "host-0")
-    for name in VM_NAMES:
-        wait_until_connected(cluster, name)
-
-
-@contextlib.contextmanager
-def expect_no_loss(cluster, datagram_flows):
-    """Keeps `datagram_flows` busy and opens new flows in every VM. No packet may be lost."""
-    loads = [Load(cluster, name, protocol, 200) for name in VM_NAMES for protocol in ("tcp", "udp")]
-    with expect_only_completions(loads), \
-            repeat_in_background(lambda: [flow.send_both_ways() for flow in datagram_flows], 0.002):
-        yield
-    for flow in datagram_flows:
-        flow.assert_no_loss()
-    assert [cluster.get_kernel_counter(name, "TcpExtTCPSynRetrans") for name in VM_NAMES] == [0, 0]
 
 
 @pytest.mark.parametrize("has_controller", [True, False], ids=["controller-up", "controller-down"])
@@ -51,7 +32,7 @@ def test_killed_agent_ends_no_flow(cluster, fast_path_mode, has_controller):
 
     with contextlib.ExitStack() as stack:
         if fast_path_mode == "on":
-            stack.enter_context(expect_no_loss(cluster, datagram_flows))
+            stack.enter_context(expect_no_loss(cluster, VM_NAMES, datagram_flows))
         else:
             stack.callback(Load(cluster, "web", "tcp", 200).process.terminate)
             stack.enter_context(repeat_in_background(datagram_flows[0].send_both_ways, 0.002))
@@ -60,7 +41,9 @@ def test_killed_agent_ends_no_flow(cluster, fast_path_mode, has_controller):
             if fast_path_mode == "on":
                 pairs += server.open_pairs("web", 10)
                 assert_connected(pairs[0])
-            start_agent(cluster)
+            cluster.run_cli("dev", "start", "host-0")
+            wait_until_connected(cluster, "web")  # Echo requests need the daemon.
+            assert_connected(pairs[50][::-1])  # The server sends first, to a VM that may have been silent.
             pairs += server.open_pairs("blog", 10)
     if not has_controller:
         cluster.run_cli("dev", "start", "controller-0")
@@ -137,7 +120,7 @@ def test_reload_of_a_large_table_costs_no_vm_a_packet(cluster):
         return get_usage(cluster, "web")["live_flows"] >= flow_count
 
     wait_until(open_flows, 60)
-    with expect_no_loss(cluster, [DatagramFlow(cluster, name) for name in VM_NAMES]):
+    with expect_no_loss(cluster, VM_NAMES, [DatagramFlow(cluster, name) for name in VM_NAMES]):
         for _ in range(2):
             reload_agent(cluster)
 

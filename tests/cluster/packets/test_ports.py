@@ -55,13 +55,15 @@ def test_step_from_idle_loses_no_syn_and_blocks_return(private_endpoints):
         time.sleep(max(0, start_time + index / 500 - time.monotonic()))
         client.setblocking(False)
         client.connect_ex(server.getsockname())
-    for _ in clients:
-        server.accept()[0].close()
+    accepted_sockets = [server.accept()[0] for _ in clients]
 
     assert cluster.get_kernel_counter("short", "TcpExtTCPSynRetrans") == 0
     assert count_leases(cluster, "short") >= 1000 / 64
-    endpoints.close()
-    wait_until(lambda: count_leases(cluster, "short") <= idle_lease_count, 90, "release of the idle blocks")
+    endpoints.close()  # The clients close first: a block stays leased while a server has its tuples in TIME_WAIT.
+    for accepted in accepted_sockets:
+        with accepted:
+            assert accepted.recv(1) == b""
+    wait_until(lambda: count_leases(cluster, "short") <= idle_lease_count, 45, "release of the idle blocks")
 
 
 def test_sockets_that_share_a_public_port_can_reach_one_destination(endpoints):

@@ -1,6 +1,5 @@
 """Runs the load generator of bench/agent/socket_load in a cluster's namespaces."""
 
-import contextlib
 import json
 import subprocess
 
@@ -28,9 +27,3 @@ class Load:
     def finish(self):
         """Returns the number of exchanges by outcome: completed, refused, timeout, failed or wrong_reply."""
         return json.loads(self.process.communicate(timeout=120)[0])["outcomes"]
-
-
-@contextlib.contextmanager
-def expect_only_completions(loads):
-    yield
-    assert [list(load.finish()) for load in loads] == [["completed"]] * len(loads)
