@@ -76,9 +76,11 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
     : loop_(loop),
       configuration_(std::move(configuration)),
       send_workers_(configuration_.worker_count),
-      devices_(loop, send_workers_,
+      devices_(loop, {configuration_.data_directory, configuration_.underlay.address},
                {.on_packets = std::bind_front(&AgentDaemon::handle_device_packets, this),
-                .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this)}),
+                .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this),
+                .send_packets = std::bind_front(&SendWorkers::send_packets, &send_workers_),
+                .finish_sends = [this] { send_workers_.wait_until_idle(); }}),
       flow_log_(configuration_.flow_log_path),
       core_timer_(loop, [this] { call_core(&AgentCore::handle_timeout); }) {}
 
@@ -154,6 +156,11 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
 Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
   const bool has_inherited_memory =
       inherited_state != nullptr && inherited_state->has_private_memory_descriptor();
+  // Stand-in VMs need no BPF maps, unless those have the flows already.
+  if (configuration_.link && (!has_inherited_memory ||
+                              inherited_state->memory_location() == configuration_.memory.memory_file)) {
+    configuration_.memory.pin_directory.clear();
+  }
   if (configuration_.credentials.size() == 1) {
     BLOCKNAT_ASSIGN_OR_RETURN(
         memory, AgentMemory::open(

@@ -89,6 +89,17 @@ void HostAgent::handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced,
   scheduler_.request_immediate_report();
 }
 
+void HostAgent::handle_witness_query(Ipv4Address source, const tunnel::WitnessQuery& query,
+                                     MonotonicTime current_time) {
+  if (!is_registered()) {
+    return;
+  }
+  if (witness_.raise_marker(query.marker)) {
+    save_checkpoint();
+  }
+  services_.borders.send_witness_reply(source, witness_.answer_query(query, current_time));
+}
+
 void HostAgent::handle_stall(Duration duration) {
   translator_.postpone_expiry(duration);
   session_.handle_stall(duration);
@@ -145,6 +156,7 @@ void HostAgent::save_checkpoint() {
   registration_.export_state(checkpoint);
   *checkpoint.mutable_view() = view_.export_update();
   leases_.export_state(checkpoint);
+  witness_.export_state(checkpoint);
   services_.environment.save_checkpoint(index_, checkpoint);
 }
 
@@ -158,6 +170,7 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   registration_.import_state(checkpoint);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
   probe_.revision = view_.get_revision().get_position();
+  witness_.import_state(checkpoint);
   apply_tunnel_config();
   vms_.apply_config(view_.get_config(), current_time);
   leases_.import_state(checkpoint, probe_.revision, current_time);
@@ -201,6 +214,9 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
   probe_.revision = view_.get_revision().get_position();
   const auto previous_expectation = registration_.get_expected_incarnation();
   const Registration::Change change = registration_.observe_view(view_, current_time);
+  if (change == Registration::Change::Registered) {
+    witness_.record_registration(probe_.revision);
+  }
   const bool has_new_config =
       std::exchange(has_stored_declaration_, false) || changes.config_changed;
   if (has_new_config || change != Registration::Change::None || !changes.updated_leases.empty() ||
@@ -330,7 +346,9 @@ void HostAgent::send_report(MonotonicTime current_time) {
 void HostAgent::start_heartbeat(MonotonicTime current_time) {
   scheduler_.record_heartbeat(view_.get_config().settings().host_timeout_ms() * 1ms, current_time);
   leases_.restart_unrouted_probations(services_.borders.get_forwarding_revision(), current_time);
-  const bool has_live_flows = translator_.get_counters().live_flow_count != 0;
+  // A hold, too, depends on its peer's packets arriving.
+  const nat::TranslatorCounters counters = translator_.get_counters();
+  const bool has_live_flows = counters.live_flow_count + counters.held_tuple_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
 }
 
