@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "apps/agent/handover.h"
-#include "apps/agent/monitoring.h"
+#include "agent_runtime/handover.h"
+#include "agent_runtime/monitoring.h"
 #include "io/clock.h"
 #include "io/entropy.h"
 
@@ -157,8 +157,8 @@ Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
   const bool has_inherited_memory =
       inherited_state != nullptr && inherited_state->has_private_memory_descriptor();
   // Stand-in VMs need no BPF maps, unless those have the flows already.
-  if (configuration_.link && (!has_inherited_memory ||
-                              inherited_state->memory_location() == configuration_.memory.memory_file)) {
+  if (configuration_.link && (!has_inherited_memory || inherited_state->memory_location() ==
+                                                           configuration_.memory.memory_file)) {
     configuration_.memory.pin_directory.clear();
   }
   if (configuration_.credentials.size() == 1) {

@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "agent_runtime/handover.h"
 #include "apps/agent/agent_daemon.h"
-#include "apps/agent/handover.h"
 #include "apps/agent/upgrader.h"
 #include "base/version.h"
 #include "io/clock.h"

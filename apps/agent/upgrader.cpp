@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "apps/agent/handover.h"
+#include "agent_runtime/handover.h"
 #include "base/version.h"
 #include "io/clock.h"
 #include "io/entropy.h"

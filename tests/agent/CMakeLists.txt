@@ -1,1 +1,1 @@
-blocknat_add_test(agent DEPENDS blocknat_agent_daemon)
+blocknat_add_test(agent DEPENDS blocknat_agent_runtime)

@@ -1,4 +1,4 @@
-#include "apps/agent/batch_pacer.h"
+#include "agent_runtime/batch_pacer.h"
 
 #include <gtest/gtest.h>
 

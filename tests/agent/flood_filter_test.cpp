@@ -1,4 +1,4 @@
-#include "apps/agent/flood_filter.h"
+#include "agent_runtime/flood_filter.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>

@@ -1,4 +1,4 @@
-#include "apps/agent/flow_log.h"
+#include "agent_runtime/flow_log.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "apps/agent/host_lock.h"
+#include "agent_runtime/host_lock.h"
 
 #include <gmock/gmock.h>
 

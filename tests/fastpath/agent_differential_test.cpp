@@ -256,7 +256,8 @@ class DifferentialRun {
     }
     ASSERT_TRUE(mask_public_ports(actual) == mask_public_ports(expected))
         << fmt::format("input={:02x}\nexpected={:02x}\nactual={:02x}", fmt::join(input, " "),
-        fmt::join(expected.empty() ? Bytes() : expected[0].bytes, " "), fmt::join(actual.empty() ? Bytes() : actual[0].bytes, " "));
+                       fmt::join(expected.empty() ? Bytes() : expected[0].bytes, " "),
+                       fmt::join(actual.empty() ? Bytes() : actual[0].bytes, " "));
     if (!expected.empty()) {
       mapping_.record_packets(expected[0], actual[0]);
     }
@@ -366,7 +367,8 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
     std::ranges::for_each(packets, mask_shift);
     return mask_public_ports(packets);
   };
-  EXPECT_TRUE(std::ranges::is_permutation(take_resets(run.accelerated), take_resets(run.reference)));
+  EXPECT_TRUE(
+      std::ranges::is_permutation(take_resets(run.accelerated), take_resets(run.reference)));
   EXPECT_EQ(run.accelerated.translator.get_counters().held_tuple_count,
             run.reference.translator.get_counters().held_tuple_count);
 }

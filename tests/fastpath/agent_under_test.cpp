@@ -4,12 +4,13 @@
 
 namespace blocknat::fastpath {
 
-AgentUnderTest::AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gateway,
+AgentUnderTest::AgentUnderTest(bool has_fast_path, nat::GatewayConfig gateway,
                                std::uint32_t tunnel_mtu)
     : store_(create_store(has_fast_path)),
       translator({.tunnel_mtu = tunnel_mtu, .min_bucket_count = 256}, store_, *this,
                  get_monotonic_time()) {
   const MonotonicTime current_time = get_monotonic_time();
+  gateway.min_ports_per_vm = kLeasesPerVm * gateway.block_size;  // No block is spare.
   translator.set_gateway(gateway, current_time);
   for (const nat::VmIndex index : {0, 1}) {
     translator_indexes_.push_back(

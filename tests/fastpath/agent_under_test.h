@@ -39,7 +39,7 @@ class AgentUnderTest final : private nat::TranslatorSink {
  public:
   static constexpr std::uint16_t kLeasesPerVm = 4;
 
-  AgentUnderTest(bool has_fast_path, const nat::GatewayConfig& gateway,
+  AgentUnderTest(bool has_fast_path, nat::GatewayConfig gateway,
                  std::uint32_t tunnel_mtu = kTunnelMtu);
 
   void send_from_vm(nat::VmIndex vm_index, Bytes packet);

@@ -7,6 +7,7 @@ import json
 import os
 import pathlib
 import platform
+import shutil
 import socket
 import struct
 import threading
@@ -15,6 +16,7 @@ import time
 import pytest
 
 from dev_cluster import KERNEL_VERSION, wait_until
+from repository import BINARY_DIRECTORY, BLOCKNAT
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
 PACKETS = "blocknat_fast_path_packets_total"
@@ -46,9 +48,10 @@ def supports_bpf():
 
 @pytest.fixture
 def start_cluster(create_cluster, tmp_path):
-    def start(*arguments):
+    def start(*arguments, **options):
         (tmp_path / "region.yaml").write_text(REGION)
-        cluster = create_cluster().start("--borders=1", "--controllers=1", "-f", tmp_path / "region.yaml", *arguments)
+        cluster = create_cluster(**options).start("--borders=1", "--controllers=1", "-f", tmp_path / "region.yaml",
+                                                  *arguments)
         if not any(cluster.get_metric(name, "blocknat_fast_path_enabled") for name in ("host-0", "border-0")):
             assert not supports_bpf(), "the kernel supports BPF, but no daemon has loaded its program"
             pytest.skip("this kernel permits no fast path")
@@ -327,6 +330,24 @@ def test_reload_turns_the_fast_path_off_and_on_without_loss(start_cluster, tmp_p
             assert cluster.get_metric("host-0", "blocknat_fast_path_enabled") == (mode == "on")
             initial_count = cluster.get_metric("host-0", packet_metric, direction="outbound")
             wait_until(lambda: cluster.get_metric("host-0", packet_metric, direction="outbound") > initial_count + 100)
+
+
+def test_reload_fails_if_a_required_fast_path_cannot_load(start_cluster, tmp_path):
+    for name in ("blocknat-controller", "blocknat-border", "blocknat-agent"):
+        (tmp_path / name).symlink_to(BINARY_DIRECTORY / name)
+    cluster = start_cluster("--agent-argument=--fast-path=on", program=shutil.copy(BLOCKNAT, tmp_path))
+    flow = UdpFlow(cluster)
+    agent_path = tmp_path / "blocknat-agent"
+    agent_path.unlink()
+    agent_path.write_text(
+        f'#!/bin/sh\nexec setpriv --bounding-set=-bpf,-sys_admin {BINARY_DIRECTORY}/blocknat-agent "$@"\n')
+    agent_path.chmod(0o755)
+
+    result = cluster.run_cli("host", "reload", "host-0", check=False)
+
+    assert result.returncode == 1 and "--check exited" in result.stderr
+    assert cluster.get_metric("host-0", "blocknat_fast_path_enabled") == 1
+    assert flow.count_open_directions() == 2
 
 
 def test_agent_discards_the_packets_that_were_queued_during_a_pause(start_cluster):

@@ -1,4 +1,4 @@
-#include "apps/agent/socket_reader.h"
+#include "agent_runtime/socket_reader.h"
 
 #include <thread>
 

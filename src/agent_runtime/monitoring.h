@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/agent/metrics.h"
+#include "agent_runtime/metrics.h"
 
 namespace blocknat::agent {
 

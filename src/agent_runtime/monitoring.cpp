@@ -1,4 +1,4 @@
-#include "apps/agent/monitoring.h"
+#include "agent_runtime/monitoring.h"
 
 #include <boost/json.hpp>
 

@@ -1,4 +1,4 @@
-#include "apps/agent/handover.h"
+#include "agent_runtime/handover.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

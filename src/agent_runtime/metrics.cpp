@@ -1,4 +1,4 @@
-#include "apps/agent/metrics.h"
+#include "agent_runtime/metrics.h"
 
 #include "fastpath/monitoring.h"
 

@@ -1,4 +1,4 @@
-#include "apps/agent/send_workers.h"
+#include "agent_runtime/send_workers.h"
 
 #include <atomic>
 #include <condition_variable>

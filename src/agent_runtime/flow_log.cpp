@@ -1,4 +1,4 @@
-#include "apps/agent/flow_log.h"
+#include "agent_runtime/flow_log.h"
 
 #include <fmt/chrono.h>
 #include <spdlog/sinks/rotating_file_sink.h>

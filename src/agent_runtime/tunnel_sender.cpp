@@ -1,4 +1,4 @@
-#include "apps/agent/tunnel_sender.h"
+#include "agent_runtime/tunnel_sender.h"
 
 #include <map>
 

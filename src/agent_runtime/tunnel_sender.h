@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/agent/send_workers.h"
+#include "agent_runtime/send_workers.h"
 #include "io/datagram/datagram_socket.h"
 
 namespace blocknat::agent {

@@ -2,8 +2,8 @@
 
 #include "agent/agent_core.h"
 #include "agent_runtime/fast_path_driver.h"
-#include "apps/agent/flow_log.h"
-#include "apps/agent/send_workers.h"
+#include "agent_runtime/flow_log.h"
+#include "agent_runtime/send_workers.h"
 #include "attachment/device_manager.h"
 #include "io/daemon/metrics.h"
 #include "io/datagram/datagram_socket.h"

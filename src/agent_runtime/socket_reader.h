@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "agent/agent_core.h"
-#include "apps/agent/batch_pacer.h"
-#include "apps/agent/flood_filter.h"
+#include "agent_runtime/batch_pacer.h"
+#include "agent_runtime/flood_filter.h"
 #include "fastpath/offload_expander.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/event_loop.h"
