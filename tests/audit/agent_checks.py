@@ -8,21 +8,9 @@ from audit.payload import Kind, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
 from audit.region import BORDERS
 
-RESERVATION_LIFETIME = 4
 MAX_ROUND_TRIP_TIME = 4
 FLOOD_LIMIT_LIFETIME = 1
 MAX_LOST_SHARE = 0.1
-
-
-def check_paused_flow_creation(record, statistics):
-    """A paused agent's kernel opens flows only on ports that were reserved in the last 4 s."""
-    for pause in record.get_events("paused_agent"):
-        for binding in record.bindings:
-            start = record.get_flow_start(binding)
-            if binding.flow_id[0] in pause.clients and pause.start < start and binding.first_arrival < pause.end:
-                statistics["flows_opened_while_paused"] += 1
-                if start > pause.start + RESERVATION_LIFETIME:
-                    yield binding.first_departure, f"the paused {pause.node} used an expired reservation: {binding}"
 
 
 def get_failed_nodes(fault, host):
@@ -59,9 +47,11 @@ def find_paused_losses(record, flow, pause):
 
 
 def check_paused_forwarding(record, statistics):
-    """The fast path of a paused agent that is not revoked forwards each TCP and UDP flow while its borders do."""
-    for pause in (event for event in record.get_events("paused_agent") if event.has_fast_path):
+    """The program of a paused or dead agent that is not revoked forwards TCP and UDP flows while their borders do."""
+    for pause in (event for event in record.get_events("stopped_agent") if event.has_fast_path):
         for flow in record.flows:
+            statistics["flows_opened_without_agent"] += (
+                flow.client in pause.clients and flow.is_established and pause.start < flow.start < flow.end < pause.end)
             if flow.client not in pause.clients or flow.mode != Mode.LONG or flow.protocol == "icmp":
                 continue
             statistics["flows_of_paused_agents"] += flow.is_established and flow.start < pause.start < flow.end
@@ -146,7 +136,7 @@ def check_flood_limits(record, statistics):
 
 def get_transit_time(record, tag, entry_time, exit_time):
     """Excludes a pause of the packet's host or border that began after `entry_time`: it may have been read before."""
-    pauses = [(event.start, event.end) for event in record.get_events("paused_node") + record.get_events("paused_agent")
+    pauses = [(event.start, event.end) for event in record.get_events("paused_node") + record.get_events("stopped_agent")
               if entry_time < event.start and event.end < exit_time and event.node in (
                   record.packet_borders[tag] | record.get_assignments(tag.client, "host", entry_time, exit_time))]
     return get_duration_outside(entry_time, exit_time, merge_intervals(pauses))
@@ -168,7 +158,7 @@ def check_transit_time(record, statistics):
 
 
 def check_port_limit(record, statistics):
-    """A VM with max_ports_per_vm open or held ports toward a destination gets no further one, reserved or not."""
+    """A VM with max_ports_per_vm live flows toward a destination gets no further one."""
     groups = group_by(record.bindings, lambda binding: (binding.flow_id[0], binding.protocol, binding.destination))
     for event in record.get_events("port_limit"):
         for bindings in (bindings for key, bindings in groups.items() if key[0] in event.clients):
@@ -178,6 +168,6 @@ def check_port_limit(record, statistics):
                     continue
                 statistics["flows_under_port_limit"] += 1
                 occupied = {other.endpoint for other in bindings if other.first_arrival < start
-                            and other.get_expiry_time() > binding.first_arrival}
+                            and other.get_end_time() > binding.first_arrival}
                 if binding.endpoint not in occupied and len(occupied) >= event.limit:
                     yield binding.first_departure, f"{len(occupied)} ports in use, limit={event.limit}: {binding}"

@@ -5,7 +5,7 @@ import math
 
 from audit.capture import ACK, RST, SYN
 from audit.flood import Target
-from audit.payload import REQUEST_INTERVAL, Mode
+from audit.payload import FRAGMENTED_SIZE, REQUEST_INTERVAL, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
 from audit.region import BORDERS, CONTROLLERS, HOST_TIMEOUT, IDLE_TIMEOUT, QUARANTINE
 
@@ -87,7 +87,7 @@ def find_flood_exemptions(record, flow):
 def get_loss_exemptions(record, flow):
     """check_paused_forwarding covers the pauses."""
     return get_excluded_intervals(record, flow.client, *flow.stalls, *find_flood_exemptions(record, flow),
-                                  *record.get_client_intervals("paused_agent", flow.client))
+                                  *record.get_client_intervals("stopped_agent", flow.client))
 
 
 def find_protected_intervals(record, flow, packets):
@@ -120,7 +120,7 @@ def check_flow_survival(record, statistics):
                 statistics["protected_flows"] += 1
                 if flow.outcome != "completed":
                     yield flow.end, f"an established flow ended: {flow}"
-            for binding in record.flow_bindings[flow.client, flow.port]:
+            for binding in record.flow_bindings[flow.client, flow.port][1:]:
                 if start < binding.first_departure and binding.first_arrival < min(end, flow.end + REQUEST_INTERVAL):
                     yield binding.first_arrival, f"an established flow changed its public endpoint: {binding}"
             for loss_start, loss_end in find_loss_intervals(flow, packets, end):
@@ -131,14 +131,16 @@ def check_flow_survival(record, statistics):
 
 
 def get_unanswered_duration(record, flow):
-    """Returns for how long `flow` tried to connect while its agent could accept or refuse it."""
+    """Returns for how long `flow` tried to connect while its agent or the kernel program could accept or refuse it."""
     flow_id = flow.client, flow.port
     # A TCP connection is accepted with the SYN-ACK, so only its SYNs are attempts.
     last_attempt = max((packet.time for packet in record.flow_packets.get(flow_id, [])
                         if packet.is_outgoing and packet.time < flow.end
                         and (flow.protocol != "tcp" or packet.flags & SYN)), default=flow.end)
+    needs_daemon = flow.protocol == "icmp" or (flow.protocol == "udp" and flow.size == FRAGMENTED_SIZE)
     intervals = [*record.get_client_intervals("disruption", flow.client),
-                 *record.get_client_intervals("paused_agent", flow.client)]
+                 *((event.start, event.end) for event in record.get_events("stopped_agent")
+                   if flow.client in event.clients and (needs_daemon or not event.has_fast_path))]
     # An inbound flood loses replies, so it explains a timeout only if a request reached the server.
     if record.flow_bindings[flow_id]:
         intervals += find_flood_exemptions(record, flow)

@@ -13,8 +13,8 @@ import socket
 import sys
 import time
 
-from audit.payload import (MIN_STALL, REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag,
-                           encode_payload, find_tag)
+from audit.payload import (FRAGMENTED_SIZE, MIN_STALL, REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT,
+                           Kind, Mode, Tag, encode_payload, find_tag)
 
 SOCKET_TYPES = {"tcp": (socket.SOCK_STREAM, 0), "udp": (socket.SOCK_DGRAM, 0),
                 "icmp": (socket.SOCK_DGRAM, socket.IPPROTO_ICMP)}
@@ -160,7 +160,7 @@ class Client:
             is_refusal = not is_established and error.errno == REFUSAL_ERRORS[protocol]
             outcome = "refused" if is_refusal else errno.errorcode[error.errno]
         print(json.dumps(dict(client=self.index, port=connection.tag.port, protocol=protocol, mode=mode, start=start,
-                              end=time.time(), is_established=is_established, outcome=outcome,
+                              end=time.time(), is_established=is_established, outcome=outcome, size=size,
                               stalls=connection.stalls)))
         await asyncio.sleep(0.01)  # A cancelled task must unregister the descriptor before it is reused.
         await asyncio.sleep(0)
@@ -182,7 +182,7 @@ class Client:
         return self.random.choices([Mode.SHORT, Mode.LATE, Mode.STREAM], [49, 50, 1])[0]
 
     def draw_size(self):
-        return 3200 if self.random.random() < 0.05 else 32
+        return FRAGMENTED_SIZE if self.random.random() < 0.05 else 32
 
     async def open_secondary_flows(self):
         while not self.stop_event.is_set():

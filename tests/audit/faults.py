@@ -173,6 +173,13 @@ class FaultInjector:
                 yield
             self.run_dev("resume", node)
 
+    @contextlib.contextmanager
+    def prevent_revocation(self, host):
+        self.apply_manifest(settings=dict(host_timeout="1h"))
+        yield
+        self.wait_until_ready([host])
+        self.apply_manifest(settings=dict(host_timeout=f"{region.HOST_TIMEOUT}s"))
+
     # Faults.
 
     def run_without_fault(self, duration):
@@ -198,9 +205,10 @@ class FaultInjector:
         time.sleep(duration)
 
     def kill_node(self, node, disk, duration):
+        """A host loses its memory too, as in a reboot."""
         node = self.resolve_node(node)
         with self.record_disruption(node):
-            self.run_dev("kill", node)
+            self.run_dev("power-off" if node in HOSTS else "kill", node)
             with self.record_interval("dead_node", node=node, clients=self.get_host_clients(node)):
                 time.sleep(duration)
             self.run_dev("start", node, "--disk", disk)
@@ -213,13 +221,27 @@ class FaultInjector:
 
     def pause_without_revocation(self, host, duration):
         """No flow may end, because host_timeout is longer than the pause."""
-        self.apply_manifest(settings=dict(host_timeout="1h"))
-        self.run_dev("pause", host)
-        with self.record_agent_interval("paused_agent", host):
+        with self.prevent_revocation(host):
+            self.run_dev("pause", host)
+            with self.record_agent_interval("stopped_agent", host):
+                time.sleep(duration)
+            self.run_dev("resume", host)
+
+    def crash_without_revocation(self, host, duration):
+        """No flow may end, because the flow table outlives the agent."""
+        with self.prevent_revocation(host), self.record_agent_interval("stopped_agent", host):
+            self.run_dev("kill", host)
             time.sleep(duration)
-        self.run_dev("resume", host)
-        self.wait_until_ready([host])
-        self.apply_manifest(settings=dict(host_timeout=f"{region.HOST_TIMEOUT}s"))
+            self.run_dev("start", host)
+            self.cluster.wait_for_listener(host, self.node_client.nodes[host]["metrics"].split(":")[1])
+
+    def crash_agent(self, host, duration):
+        """The kernel program continues under leases that are revoked after host_timeout."""
+        with self.record_disruption(host):
+            self.run_dev("kill", host)
+            time.sleep(duration)
+            self.run_dev("start", host)
+            return time.time()
 
     def overload_agent(self, host, duration):
         def count_refusals():

@@ -3,6 +3,7 @@
 A check yields (time, message) for each violation, and counts what it examined in `statistics`.
 """
 
+import bisect
 import itertools
 
 from audit.capture import ACK, RST, SYN
@@ -10,7 +11,7 @@ from audit.payload import CONTROL_CLIENT, Kind, Mode
 from audit.record import Binding, get_duration_outside, group_by
 from audit.region import ADDRESSES, IDLE_TIMEOUT, QUARANTINE, REUSE_DELAY
 
-MAX_FLOW_BYTES = 1 << 16  # No client sends more on one connection.
+MAX_FLOW_BYTES = 1 << 13  # No endpoint sends more on one connection.
 ROUTER_ADDRESS = "198.51.100.254"
 
 
@@ -34,12 +35,26 @@ def is_past_late_packet_limit(record, packet, recipient):
             and all(has_silent_interval(record, binding, packet, recipient) for binding in candidates))
 
 
-def find_header_mismatch(first, packet):
-    """Returns why `packet` does not answer the flow that starts with the packet `first`, or None."""
+def is_from_own_connection(server_sequences, packet):
+    """Whether `packet` continues a connection whose SYN-ACK, with one of the sorted `server_sequences`, the VM got."""
+    index = bisect.bisect_right(server_sequences, packet.sequence)
+    return bool(server_sequences) and (packet.sequence - server_sequences[index - 1]) % 2**32 <= MAX_FLOW_BYTES
+
+
+def list_server_sequences(packets):
+    return sorted(packet.sequence for packet in packets if not packet.is_outgoing and packet.flags & SYN)
+
+
+def find_header_mismatch(first, packet, server_sequences):
+    """Returns why `packet` does not answer the flow that starts with the packet `first`, or None.
+
+    A VM that reuses its own tuple may get a segment of its previous connection there.
+    """
     if not first.is_outgoing or (first.protocol, first.destination, first.source) != (
             packet.protocol, packet.source, packet.destination):
         return "opened no flow for"
-    if packet.flags & ACK and (packet.acknowledgment - first.sequence) % 2**32 > MAX_FLOW_BYTES:
+    if (packet.flags & ACK and (packet.acknowledgment - first.sequence) % 2**32 > MAX_FLOW_BYTES
+            and (packet.flags & SYN or not is_from_own_connection(server_sequences, packet))):
         return f"has the initial sequence {first.sequence}, and received"
     return "received the SYN" if packet.flags & (SYN | ACK | RST) == SYN else None
 
@@ -49,10 +64,11 @@ def check_delivery(record, statistics):
     statistics["unsolicited_packets"] = sum(
         1 for packet in record.server_packets
         if packet.is_outgoing and packet.tag and packet.tag.kind == Kind.UNSOLICITED)
+    server_sequences = {client: list_server_sequences(packets) for client, packets in record.client_packets.items()}
     for (client, port), packets in record.flow_packets.items():
         for packet in (packet for packet in packets if not packet.is_outgoing):
             statistics["delivered_fragments" if port is None else "delivered_packets"] += 1
-            if port is not None and (mismatch := find_header_mismatch(packets[0], packet)):
+            if port is not None and (mismatch := find_header_mismatch(packets[0], packet, server_sequences[client])):
                 yield packet.time, f"client {client} {mismatch} {packet}"
             elif packet.tag and packet.tag.kind == Kind.UNSOLICITED:
                 yield packet.time, f"client {client} received the unsolicited {packet}"
@@ -136,7 +152,7 @@ def check_hold_restart(record, statistics):
 
 
 def check_dead_agents(record, statistics):
-    """Nothing is forwarded on a dead agent's table."""
+    """Nothing is forwarded for a host that has lost its memory."""
     for event in record.get_events("dead_node"):
         requests = {packet.tag for client in event.clients for packet in record.client_packets[client]
                     if packet.is_outgoing and packet.protocol != "tcp" and packet.tag and not packet.is_error

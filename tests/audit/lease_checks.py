@@ -65,20 +65,16 @@ def check_border_exits(record, statistics):
 
 
 def check_block_reuse(record, statistics):
-    """P2, S6, S7: a host uses a block only after every flow and hold of its previous holder has expired."""
-    expiry_times = {}  # {block: {host: the end of its last hold}}
+    """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired."""
+    expiry_times = {}  # {block: {client: the end of its last hold}}
     for binding in record.bindings:
         client, (address, port) = binding.flow_id[0], binding.endpoint
-        hosts = record.get_assignments(client, "host", binding.first_departure, binding.first_arrival)
-        if len(hosts) > 1:
-            continue
-        host, = hosts
-        holders = expiry_times.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
-        for previous_host in holders.keys() - hosts:
-            statistics["blocks_reused_by_another_host"] += 1
-            if (remaining := holders.pop(previous_host) - binding.first_arrival) > 0:
-                yield binding.first_arrival, f"{host} used a block of {previous_host} {remaining:.3f}s early: {binding}"
-        holders[host] = max(holders.get(host, 0), binding.get_expiry_time())
+        owners = expiry_times.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
+        for previous in owners.keys() - {client}:
+            statistics["blocks_reused_by_another_vm"] += 1
+            if (remaining := owners.pop(previous) - binding.first_arrival) > 0:
+                yield binding.first_arrival, f"a block of client {previous} was used {remaining:.3f}s early: {binding}"
+        owners[client] = max(owners.get(client, 0), binding.get_expiry_time())
 
 
 def check_lease_uniqueness(record, statistics):
@@ -152,14 +148,14 @@ def check_durability(record, statistics):
 
 
 def check_lookups(record, statistics):
-    """`blocknat lookup` names the tenant and the VM that used a public port, or reports a gap."""
+    """`blocknat lookup` names the tenant and the one VM that used a public port, or reports a gap."""
     for event in record.get_events("lookup"):
         client = record.clients[event.client]
-        if any(lease["tenant"] == client.gateway and client.vm in [vm["name"] for vm in lease["candidate_vms"]]
+        if any(lease["tenant"] == client.gateway and [vm["name"] for vm in lease["candidate_vms"]] == [client.vm]
                for lease in event.response["leases"]):
             statistics["correct_lookups"] += 1
         elif event.response["complete"]:
-            yield 0, f"lookup omits {client.vm}: {event.response}"
+            yield 0, f"lookup does not name only {client.vm}: {event.response}"
 
 
 def check_flow_log(record, statistics):

@@ -11,6 +11,7 @@ SERVER_PORT = 7000
 SECONDARY_PORTS = range(7100, 7164)  # Destinations with which a host often has no flow or hold.
 UNSOLICITED_ADDRESS = "198.51.100.8"
 REQUEST_INTERVAL = 0.1
+FRAGMENTED_SIZE = 3200
 MIN_STALL = 0.3  # A timer of REQUEST_INTERVAL that takes longer shows that its process did not run.
 CONTROL_CLIENT = 0  # Runs on the router, so its flows bypass the NAT.
 

@@ -50,9 +50,13 @@ class Binding:
     def get_tuple(self):
         return self.protocol, self.endpoint, self.destination
 
+    def get_end_time(self):
+        """Returns the earliest time at which the flow can end."""
+        return self.last_departure + (0 if self.protocol == "tcp" else IDLE_TIMEOUT)
+
     def get_expiry_time(self):
         """Returns the earliest time at which the flow's hold can end."""
-        return self.last_departure + REUSE_DELAY + (0 if self.protocol == "tcp" else IDLE_TIMEOUT)
+        return self.get_end_time() + REUSE_DELAY
 
 
 class EventLog:
@@ -67,13 +71,16 @@ class EventLog:
             print(json.dumps(dict(type=event_type, **fields)), file=file)
 
 
-def get_packet_identity(packet):
-    """Returns a key that is equal for a request or SYN before and after translation, or None."""
+def list_packet_identities(packet):
+    """Returns the keys by which a request or SYN may be recognized after translation, the most exact first.
+
+    A flow on a reused tuple may have shifted sequence numbers and timestamps, and then only its tags identify it.
+    """
     if packet.is_error or packet.source[1] is None:
-        return None
+        return []
     if packet.flags & (SYN | ACK) == SYN:
-        return packet.sequence, packet.timestamp_option
-    return (packet.tag, packet.timestamp_option) if packet.tag and packet.tag.kind == Kind.REQUEST else None
+        return [(packet.sequence, packet.timestamp_option)]
+    return [(packet.tag, packet.timestamp_option), packet.tag] if packet.tag and packet.tag.kind == Kind.REQUEST else []
 
 
 @dataclasses.dataclass
@@ -111,10 +118,11 @@ class Record:
         departures, bindings = {}, {}
         for flow_id, packets in self.flow_packets.items():
             for packet in packets:
-                if packet.is_outgoing and (identity := get_packet_identity(packet)):
+                for identity in list_packet_identities(packet) if packet.is_outgoing else []:
                     departures.setdefault(identity, (flow_id, packet.time))
         for packet in self.server_packets:
-            if not packet.is_outgoing and (departure := departures.get(get_packet_identity(packet))):
+            identities = [] if packet.is_outgoing else list_packet_identities(packet)
+            if departure := next(filter(None, map(departures.get, identities)), None):
                 flow_id, time = departure
                 binding = bindings.setdefault((flow_id, packet.source), Binding(
                     flow_id, packet.protocol, packet.source, packet.destination, time, time, packet.time))

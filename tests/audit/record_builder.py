@@ -66,7 +66,7 @@ class RecordBuilder:
     def add_result(self, client, port, start, end, outcome, is_established=False, protocol="udp"):
         self.record.flows.append(types.SimpleNamespace(client=client, port=port, protocol=protocol, mode=Mode.LONG,
                                                        start=start, end=end, is_established=is_established,
-                                                       outcome=outcome, stalls=[]))
+                                                       outcome=outcome, size=32, stalls=[]))
         return self
 
     def add_flow_log_entry(self, client, port, public, protocol="udp"):
@@ -79,8 +79,8 @@ class RecordBuilder:
                  outcome="completed", address=PUBLIC_ADDRESS, logged_client=None):
         public = (address, public_port)
         if protocol == "tcp":
-            self.add_request(client, port, public, start, protocol, flags=SYN, sequence=client * 10**6)
-            self.add_delivery(client, port, start, protocol, flags=SYN | ACK, acknowledgment=client * 10**6 + 1)
+            self.add_request(client, port, public, start, protocol, flags=SYN, sequence=client * 10**6 - port)
+            self.add_delivery(client, port, start, protocol, flags=SYN | ACK, acknowledgment=client * 10**6 - port + 1)
         for index in range(request_count):
             tag, time = Tag(client, port, index, Kind.REQUEST, Mode.LONG), start + index / 10
             self.add_request(client, port, public, time, protocol, tag=tag, sequence=client * 10**6 + 1)
@@ -113,6 +113,14 @@ class RecordBuilder:
         self.record.flows[-1].end, self.record.flows[-1].stalls = end, stalls
         return self
 
+    def add_shifted_request(self, time):
+        """Client 2 uses the tuple of client 1's TCP flow, and the NAT changes its timestamp."""
+        tag = build_tag(Kind.REQUEST, 2, 2002)
+        self.record.client_packets[2].append(
+            Packet(time, True, "tcp", (PRIVATE_ADDRESS, 2002), SERVER, tag, timestamp_option=b"1111"))
+        return self.add_server_packet(time + 0.001, False, (PUBLIC_ADDRESS, 1025), "tcp", tag=tag,
+                                      timestamp_option=b"2222")
+
     def add_stream(self, times=range(101, 110), mode=Mode.STREAM):
         for time in times:
             self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1024), tag=Tag(1, 2000, time, Kind.LATE_REPLY, mode))
@@ -127,7 +135,7 @@ class RecordBuilder:
         return self.add_delivery(2, 2002, times[-1], tag=Tag(1, 2000, times[-1], Kind.LATE_REPLY, Mode.STREAM))
 
     def add_pause(self, start, end, client=1, has_fast_path=True):
-        return self.add_event("paused_agent", node=f"host-{client}", clients=[client], start=start, end=end,
+        return self.add_event("stopped_agent", node=f"host-{client}", clients=[client], start=start, end=end,
                               has_fast_path=has_fast_path)
 
     def add_fault(self, method, *arguments):
@@ -149,6 +157,10 @@ class RecordBuilder:
 
     def add_lost_request(self, port, time):
         self.record.client_packets[1].append(Packet(time, True, "udp", (PRIVATE_ADDRESS, port), SERVER))
+        return self
+
+    def add_lost_syn(self, client, port, time):
+        self.record.client_packets[client].append(Packet(time, True, "tcp", (PRIVATE_ADDRESS, port), SERVER, flags=SYN))
         return self
 
     def add_overload(self, has_fast_path=False, protocol="udp", address=PUBLIC_ADDRESS, ports=(1024, 1087), end=103,
@@ -186,8 +198,8 @@ class RecordBuilder:
     def add_limited_flow(self, start):
         return self.add_event("port_limit", clients=[1], limit=1, start=101, end=110).add_flow(1, 2002, 1026, start)
 
-    def add_lookup(self, tenant, vm):
-        leases = [dict(tenant=tenant, candidate_vms=[dict(name=vm)])]
+    def add_lookup(self, tenant, *vm_names):
+        leases = [dict(tenant=tenant, candidate_vms=[dict(name=name) for name in vm_names])]
         return self.add_event("lookup", client=1, response=dict(complete=True, leases=leases))
 
     def add_write(self, final_names):

@@ -20,10 +20,7 @@ PUBLIC_PORTS = range(1024, 65536)
 class PacketPath(typing.NamedTuple):
     agent_fast_path: str
     border_fast_path: str
-    logged_gateways: tuple  # A gateway with flow_log gets no reserved ports, so the daemon opens all its flows.
-
-    def has_reserved_ports(self):
-        return self.agent_fast_path == "on" and "shop" not in self.logged_gateways
+    logged_gateways: tuple
 
 
 PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),

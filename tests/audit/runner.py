@@ -60,7 +60,7 @@ class AuditRun:
         for nodes, metric, is_expected in [
                 (HOSTS, "blocknat_fast_path_packets_total", path.agent_fast_path == "on"),
                 (BORDERS, "blocknat_fast_path_packets_total", path.border_fast_path == "on"),
-                (HOSTS, "blocknat_fast_path_opened_flows_total", path.has_reserved_ports())]:
+                (HOSTS, "blocknat_fast_path_opened_flows_total", path.agent_fast_path == "on")]:
             wait_until(lambda: any(self.cluster.get_metric(node, metric) for node in nodes) == is_expected,
                        description=f"{metric} of {nodes} on {path}")
 
@@ -75,7 +75,7 @@ class AuditRun:
     def start_idle_vms(self):
         """Only attached VMs get leases. Attaching these needs --link, which excludes the fast path on their host."""
         write_agent_options(self.output_directory, {"link": "127.0.0.1:7419"})
-        self.injector.run_dev("kill", region.IDLE_HOST)
+        self.injector.run_dev("power-off", region.IDLE_HOST)
         self.injector.run_dev("start", region.IDLE_HOST)
         self.injector.wait_until_ready([region.IDLE_HOST])
         write_agent_options(self.output_directory, {"fast-path": self.packet_path.agent_fast_path})

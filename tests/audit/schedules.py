@@ -47,11 +47,11 @@ SCHEDULES = {
         [(0, "swap_addresses"), (0, "replace_vm", "shop-3"), (0, "freeze_lease_map", "border-1", 5)],
         [(0, "migrate_vm", "shop-0"), (0, "drain_border", "border-2", 3), (1, "hand_over_agent", "host-2")],
     ],
-    "reservations": [
+    "stopped_agents": [
         [(0, "pause_without_revocation", "host-0", 7)],
         [(0, "limit_ports", "shop", 80, 5), (2, "hand_over_agent", "host-0")],
-        [(0, "pause_without_revocation", "host-1", 3)],
-        [(0, "swap_addresses", "host-0", 8)],
+        [(0, "crash_without_revocation", "host-1", 4)],
+        [(0, "swap_addresses", "host-0", 8), (0, "crash_agent", "host-1", 9)],
     ],
     "degradation": [
         [(0, "partition_border_from_host", "border-0", "host-0", "both", 4),
@@ -168,6 +168,7 @@ def draw_round(generator):
              [*draw_node_faults(host), *draw_node_faults(host), draw_control_partition(host),
               ("hand_over_agent", host), ("migrate_vm", vm), ("replace_vm", vm), ("swap_addresses",),
               ("swap_addresses", host, draw_duration()),
+              ("crash_agent", host, draw_duration()), ("crash_without_revocation", host, draw_duration()),
               ("pause_without_revocation", host, draw_duration()), ("limit_ports", "shop", 80, draw_duration())]]
     return [(round(generator.uniform(0, 2), 1), *choose(tier)) for tier in generator.sample(tiers, choose([2, 3]))]
 

@@ -123,7 +123,7 @@ def wait_until_free(transfer):
 
 def kill_holder(transfer):
     """The controllers then restart, while the revoked blocks are free and their address has no gateway."""
-    transfer.cluster.run_cli("dev", "kill", "host-0")
+    transfer.cluster.run_cli("dev", "power-off", "host-0")
     wait_until_free(transfer)
     remove_address(transfer)
     transfer.cluster.run_cli("dev", "kill", *CONTROLLERS)

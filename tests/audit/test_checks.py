@@ -29,7 +29,9 @@ VIOLATIONS = {
     "very_late_reply_at_unopened_port": ("check_delivery", lambda builder: builder.add_delivery(
         2, 3000, 200, tag=build_tag(Kind.LATE_REPLY))),
     "reset_of_another_connection": ("check_delivery", lambda builder: builder.add_delivery(
-        1, 2001, 101, "tcp", flags=RST | ACK, acknowledgment=5)),
+        1, 2001, 101, "tcp", flags=RST | ACK, sequence=10**7, acknowledgment=5)),
+    "acknowledgment_of_another_vm": ("check_delivery", lambda builder: builder.add_lost_syn(2, 2002, 110).add_delivery(
+        2, 2002, 110.1, "tcp", flags=ACK, sequence=33, acknowledgment=10**6)),
     "inbound_syn": ("check_delivery", lambda builder: builder.add_delivery(1, 2001, 101, "tcp", flags=SYN)),
     "corrupt_payload": ("check_payloads", lambda builder: builder.add_result(1, 3000, 100, 101, "corrupt")),
     "private_source": ("check_sources", lambda builder: builder.add_server_packet(101, False, (PRIVATE_ADDRESS, 1))),
@@ -72,7 +74,7 @@ VIOLATIONS = {
     "refusal_below_floor": ("check_floors", lambda builder: builder.add_result(1, 3000, 100, 100.1, "refused")),
     "dead_agent_forwards": ("check_dead_agents", lambda builder: builder.add_event(
         "dead_node", node="host-1", clients=[1], start=99, end=101)),
-    "expired_reservation": ("check_paused_flow_creation", lambda builder: builder.add_pause(95.9, 101)),
+    "silent_drop_by_kernel_program": ("check_refusals", lambda builder: builder.add_timeout().add_pause(99, 106)),
     "paused_fast_path_drops": ("check_paused_forwarding", lambda builder: builder.add_lossy_flow(21).add_pause(
         100.2, 104)),
     "loss_during_pause_of_another_host": ("check_flow_survival", lambda builder: builder.add_lossy_flow(21).add_pause(
@@ -140,12 +142,15 @@ VIOLATIONS = {
     "lease_ends_before_hold": ("check_lease_ends", lambda builder: builder.add_lease_end(103.8)),
     "flow_log_loss_on_another_host": ("check_flow_log", lambda builder: builder.add_flow(
         1, 2002, 1026, 100, logged_client=2).add_event("dead_node", node="host-2", clients=[2], start=101, end=102)),
-    "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(103.9)),
+    "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(101.9)),
     "slow_convergence": ("check_convergence", lambda builder: builder.add_repair(10.1)),
     "border_lacks_lease": ("check_convergence", lambda builder: builder.add_repair(2, [])),
     "border_keeps_lease": ("check_convergence", lambda builder: builder.add_repair(
         2, [LEASE, Lease(2, PUBLIC_ADDRESS, 2048, 64)])),
     "early_block_reuse": ("check_block_reuse", lambda builder: builder.add_flow(2, 2002, 1080, 103.9)),
+    "block_shared_within_a_host": ("check_block_reuse", lambda builder: builder.add_event(
+        "assignment", client=2, field="host", value="host-1", start=98, end=99).add_flow(2, 2002, 1080, 101)),
+    "shifted_flow_on_a_held_tuple": ("check_tuple_reuse", lambda builder: builder.add_shifted_request(101.9)),
     "lease_id_for_two_blocks": ("check_lease_uniqueness", lambda builder: builder.add_leases(
         BORDERS[0], 104, [LEASE._replace(first_port=4096)])),
     "lease_id_for_two_hosts": ("check_lease_uniqueness", lambda builder: builder.add_leases(
@@ -158,6 +163,7 @@ VIOLATIONS = {
         "fenced_border", node=BORDERS[0], time=101).add_event("round", start=100, end=102)),
     "lost_write": ("check_durability", lambda builder: builder.add_write([])),
     "lookup_names_another_vm": ("check_lookups", lambda builder: builder.add_lookup("shop", "vm-2")),
+    "lookup_names_two_vms": ("check_lookups", lambda builder: builder.add_lookup("shop", "vm-1", "vm-2")),
     "lookup_names_another_tenant": ("check_lookups", lambda builder: builder.add_lookup("blog", "vm-1")),
     "flow_log_names_another_vm": ("check_flow_log", lambda builder: builder.add_flow(
         1, 2002, 1026, 100, logged_client=2)),
@@ -180,7 +186,10 @@ PERMITTED_CHANGES = {
     "loss_during_stall": lambda builder: builder.add_lossy_flow(25).add_server_packet(
         101, False, SERVER, tag=build_tag(Kind.REQUEST, CONTROL_CLIENT)).add_server_packet(
         102, True, SERVER, tag=build_tag(Kind.REPLY, CONTROL_CLIENT)),
-    "flow_on_reserved_port": lambda builder: builder.add_pause(96.1, 101),
+    "timeout_during_user_space_pause": lambda builder: builder.add_timeout().add_pause(99, 106, has_fast_path=False),
+    "acknowledgment_of_own_previous_connection": lambda builder: builder.add_lost_syn(1, 2002, 110).add_delivery(
+        1, 2002, 110.1, "tcp", flags=ACK, sequence=33, acknowledgment=10**6),
+    "own_tuple_after_close": lambda builder: builder.add_flow(1, 2002, 1025, 100.2, "tcp"),
     "loss_during_user_space_pause": lambda builder: builder.add_lossy_flow(30).add_pause(
         100.2, 104, has_fast_path=False),
     "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
@@ -207,7 +216,7 @@ PERMITTED_CHANGES = {
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
     "lease_ends_after_hold": lambda builder: builder.add_lease_end(104),
     "port_bound_before_limit": lambda builder: builder.add_limited_flow(101.5).add_lost_request(2002, 100.5),
-    "port_after_hold_at_limit": lambda builder: builder.add_limited_flow(104.1),
+    "port_after_timeout_at_limit": lambda builder: builder.add_limited_flow(102.1),
     "refusal_above_floor": lambda builder: builder.add_result(2, 3000, 100, 100.1, "refused"),
     "convergence": lambda builder: builder.add_repair(9.8),
     "write_and_lookup": lambda builder: builder.add_write(["marker"]).add_lookup("shop", "vm-1"),

@@ -36,8 +36,8 @@ def test_promises_hold_under_faults(schedule_name, fast_path, tmp_path):
     print(report)
     if not report.is_success():
         pytest.fail(f"the record in {tmp_path / 'record'} failed the audit: see the captured output", pytrace=False)
-    if (schedule_name, fast_path) == ("reservations", "on"):
-        assert report.statistics["flows_opened_while_paused"] > 0
+    if (schedule_name, fast_path) == ("stopped_agents", "on"):
+        assert report.statistics["flows_opened_without_agent"] > 0
     if schedule_name == "streams_after_kill":
         assert [get_streamed_protocols_in_reused_blocks(record, kill)
                 for kill in record.get_events("dead_node")] == [{"udp", "icmp"}] * 2

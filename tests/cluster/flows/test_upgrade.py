@@ -7,16 +7,19 @@ import signal
 
 from datagram_flows import DatagramFlow, expect_no_loss
 from dev_cluster import wait_until
-from flow_region import declare_gateway, declare_vm, list_leases, reload_agent, wait_until_connected, wait_until_healthy
+from flow_region import (declare_gateway, declare_vm, declare_vms, list_leases, reload_agent, wait_until_connected,
+                         wait_until_healthy)
 from released_programs import PROGRAM_NAMES, build_released_programs
 from repository import BINARY_DIRECTORY, BLOCKNAT
 from socket_load import Load
 from tcp_pairs import TcpServer, assert_connected
 
-# `first` and `second` share their blocks in 0.1.0.
-VMS = [declare_vm("first", "shop"), declare_vm("second", "shop", address="10.0.0.6"),
-       declare_vm("remote", "shop", "host-1", "10.0.0.7"), declare_vm("blog", "blog")]
-VM_NAMES = [vm["name"] for vm in VMS]
+# In 0.1.0, the two VMs of `shop` on host-0 share their blocks, and so do the two of `short`, which run no load.
+VMS = [*declare_vms(["first", "second"], "shop"), declare_vm("remote", "shop", "host-1", "10.0.0.7"),
+       declare_vm("blog", "blog"), *declare_vms(["short-0", "short-1"], "short")]
+VM_NAMES = ["first", "second", "remote", "blog"]
+GATEWAYS = [declare_gateway("shop", 1, min_ports_per_vm=4096), declare_gateway("blog", 2, min_ports_per_vm=4096),
+            declare_gateway("short", 3, reuse_delay="1s", udp_timeout="4s", icmp_timeout="4s")]
 
 
 def install_programs(source_directory, installation_directory):
@@ -66,10 +69,11 @@ def get_program_directory(cluster, node_name):
 def test_loaded_cluster_of_the_first_release_upgrades_node_by_node(start_region, tmp_path):
     released_directory = build_released_programs("0.1.0")
     install_programs(released_directory, tmp_path)
-    gateways = [declare_gateway(name, index, min_ports_per_vm=4096) for index, name in enumerate(["shop", "blog"], 1)]
-    cluster = start_region(gateways, VMS, controller_count=3, program=shutil.copy(BLOCKNAT, tmp_path))
+    cluster = start_region(GATEWAYS, VMS, controller_count=3, program=shutil.copy(BLOCKNAT, tmp_path))
     node_names = [name for kind in UPGRADE_STEPS for name in cluster.get_nodes() if name.startswith(kind)]
-    server, pairs = TcpServer(cluster), []
+    server = TcpServer(cluster)
+    pairs = server.open_pairs("short-0") + server.open_pairs("short-1")
+    shared_lease_ids = {lease["id"] for lease in list_leases(cluster, "short")}
     datagram_flows = [DatagramFlow(cluster, name) for name in VM_NAMES]
     install_programs(BINARY_DIRECTORY, tmp_path)
 
@@ -81,11 +85,9 @@ def test_loaded_cluster_of_the_first_release_upgrades_node_by_node(start_region,
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
         for pair in pairs:
             assert_connected(pair[::-1])
-    assert len(pairs) == 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
+    assert len(pairs) == 2 + 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
 
     # The flows of the old release now survive a crash too, and its shared blocks return to the pool when they end.
-    old_lease_ids = {lease["id"] for lease in list_leases(cluster, "shop") if lease["host"] == "host-0"
-                     and lease["first_port"] <= datagram_flows[0].public_endpoint[1] <= lease["last_port"]}
     cluster.run_cli("dev", "kill", "host-0")
     cluster.run_cli("dev", "start", "host-0")
     wait_until_connected(cluster, "first")
@@ -93,7 +95,5 @@ def test_loaded_cluster_of_the_first_release_upgrades_node_by_node(start_region,
         assert_connected(pair[::-1])
         for end in pair:
             end.close()
-    assert old_lease_ids
-    cluster.apply_manifest(gateways=[gateways[0] | dict(reuse_delay="1s", udp_timeout="1s", icmp_timeout="1s")])
-    wait_until(lambda: old_lease_ids.isdisjoint(lease["id"] for lease in list_leases(cluster, "shop")), 60,
-               "the release of a shared block")
+    wait_until(lambda: shared_lease_ids.isdisjoint(lease["id"] for lease in list_leases(cluster, "short")), 60,
+               "the release of the shared blocks")
