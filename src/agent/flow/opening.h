@@ -133,11 +133,12 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
                   .guest_epoch = vm->guest_epoch};
   flow.sequence_shift = flow.timestamp_shift = 0;
   if (flow.protocol == IpProtocol::Tcp) {
+    const bool knows_guest = has_predecessor != 0 && has_heard_peer(unpack_connection(flow));
     if (has_predecessor != 0) {
       choose_tcp_shift(*context, flow.vm_end, flow.vm_timestamp);
     }
     record_first_syn(*context, control);
-    control.flags |= has_predecessor != 0 ? kHasOwnPredecessor : 0;
+    control.flags |= knows_guest ? kHasOwnPredecessor : 0;
   }
   if (!publish_record(*context, *record, control)) {
     return 0;

@@ -15,7 +15,7 @@ inline constexpr uint8_t kRemoteSentReset = 2;
 inline constexpr uint8_t kVmSentFin = 4;
 inline constexpr uint8_t kRemoteSentFin = 8;
 inline constexpr uint8_t kHasWindowScale = 16;
-/// The same guest had the previous connection on this tuple.
+/// The peer's last connection on this tuple was with the same guest.
 inline constexpr uint8_t kHasOwnPredecessor = 32;
 /// In state Opening: the peer still has a connection that ends at `remote_end` and `vm_timestamp`.
 inline constexpr uint8_t kHasStalePeer = 64;
@@ -153,10 +153,11 @@ constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSeg
   const bool is_repeated = digest == connection.syn_digest;
   if (connection.state == FlowState::Closed) {
     constexpr uint32_t kMaxDuplicateDistance = 1U << 24;
-    const bool is_late_duplicate = is_repeated && has_heard_peer(connection) &&
-                                   connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
+    const bool is_late_duplicate =
+        has_heard_peer(connection) && connection.vm.end - 1 - syn.sequence < kMaxDuplicateDistance;
+    const bool has_passed = is_repeated && (is_late_duplicate || (connection.flags & kHasNewSyn));
     connection.flags |= kHasNewSyn;
-    return is_late_duplicate ? TcpVerdict::Forward : TcpVerdict::NewConnection;
+    return has_passed ? TcpVerdict::Forward : TcpVerdict::NewConnection;
   }
   if (connection.state == FlowState::Opening &&
       syn.sequence + 1 == connection.remote.acknowledgment) {
@@ -188,9 +189,8 @@ constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction 
     }
     // The VM answers with a reset and repeats its SYN (RFC 9293, section 3.10.7.3), but it must not
     // see a segment of another guest's connection.
-    return (connection.flags & kHasOwnPredecessor) && segment.end == segment.sequence
-               ? TcpVerdict::ForwardOnly
-               : TcpVerdict::StaleConnection;
+    return connection.flags & kHasOwnPredecessor ? TcpVerdict::ForwardOnly
+                                                 : TcpVerdict::StaleConnection;
   }
   if (is_reset) {
     return record_reset(connection, direction);
@@ -269,9 +269,9 @@ constexpr TcpVerdict handle_acknowledgment(TcpConnection& connection, TcpPeerSta
 
 /// Returns true if an inbound segment answers a SYN that the VM sent after the flow's first.
 constexpr bool answers_new_syn(const TcpConnection& connection, const TcpSegment& segment) {
-  const uint8_t answer_flags = connection.state == FlowState::Closed ? kTcpSyn : kTcpSyn | kTcpRst;
   return (connection.flags & kHasNewSyn) && (segment.flags & kTcpAck) &&
-         (segment.flags & answer_flags) && matches_syn_digest(segment, connection.syn_digest);
+         (segment.flags & (kTcpSyn | kTcpRst)) &&
+         matches_syn_digest(segment, connection.syn_digest);
 }
 
 /// Validates and records a segment. `window_scale` matters only for a SYN-ACK.

@@ -3,6 +3,7 @@
 // Matches a packet to its flow, and records it there.
 // Freestanding: this header also compiles for the BPF target.
 
+#include "agent/flow/admission.h"
 #include "agent/flow/table.h"
 #include "agent/flow/tcp_state_machine.h"
 
@@ -74,7 +75,7 @@ inline void choose_tcp_shift(Context& context, uint32_t old_end, uint16_t old_ti
 }
 
 template <Direction PacketDirection>
-TcpVerdict track_segment(Context& context, Control& control) {
+TcpVerdict track_segment(Context& context, VmState& vm, Control& control) {
   Flow& flow = context.flow;
   TcpSegment segment = context.segment;
   if constexpr (PacketDirection == Direction::Outbound) {
@@ -89,6 +90,14 @@ TcpVerdict track_segment(Context& context, Control& control) {
                    passes_out_of_window(connection, PacketDirection, segment)
                ? TcpVerdict::ForwardOnly
                : verdict;
+  }
+  // A SYN that may start another connection on this flow counts toward the VM's limits.
+  if (PacketDirection == Direction::Outbound && is_initial_syn(segment.flags) &&
+      (connection.flags & kHasNewSyn)) {
+    if (admit_flow(&context) == 0) {
+      return TcpVerdict::NewConnection;
+    }
+    consume_rate_token(vm, context.time_ns);
   }
   pack_connection(connection, flow, control);
   if (PacketDirection == Direction::Outbound && needs_tcp_options(segment.flags)) {
@@ -197,7 +206,7 @@ Verdict update_flow(Context& context) {
   } else {
     TrackedWords old_words;
     __builtin_memcpy(&old_words, &view_tracked_words(flow), sizeof old_words);
-    switch (track_segment<PacketDirection>(context, control)) {
+    switch (track_segment<PacketDirection>(context, *vm, control)) {
       case TcpVerdict::Forward:
         break;
       case TcpVerdict::ForwardOnly:

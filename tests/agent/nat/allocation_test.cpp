@@ -149,6 +149,18 @@ TEST_F(AllocationTest, LimitsTheConnectionRate) {
   EXPECT_EQ(get_counters().refusals[RefusalReason::VmRateLimit], 25U);
 }
 
+TEST_F(AllocationTest, ReconnectsOnALiveFlowCountTowardTheRate) {
+  gateway.max_connection_rate_per_vm = 10;
+  reset_translator();
+  grant_blocks(1);
+  for (std::uint32_t count = 0; count < 10; ++count) {
+    open_connection({.vm_index = vm, .client_sequence = count << 20});
+  }
+  Connection connection{vm};
+  EXPECT_FALSE(send_from_client(connection, kTcpSyn));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::VmRateLimit], 1U);
+}
+
 TEST_F(AllocationTest, LoweringLimitsBreaksNoFlow) {
   grant_blocks(4);
   const std::vector<Endpoint> endpoints = open_udp_flows(vm, 200);

@@ -146,6 +146,18 @@ TEST_F(ReuseTest, RepeatedSynIsShiftedPastAnUnknownTimeWait) {
       send_inbound(make_tcp_packet({kServer, endpoint, 7, sequence + 1, kTcpSyn | kTcpAck})));
 }
 
+TEST_F(ReuseTest, UnansweredPredecessorDoesNotAdmitSegmentsOfAnotherConnection) {
+  Connection connection{vm};
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    connection.client_sequence += 1U << 20;
+    ASSERT_TRUE(send_from_client(connection, kTcpSyn));
+    Connection other = connection;
+    other.client_sequence += 1U << 30;
+    EXPECT_FALSE(send_from_server(other, kTcpAck, 100));
+    ASSERT_TRUE(send_from_client(connection, kTcpRst));
+  }
+}
+
 TEST_F(ReuseTest, DnsTupleIsReusedASecondAfterItsLastAnswer) {
   const std::vector<Endpoint> endpoints = open_udp_flows(vm, 64, kResolver);
   ASSERT_EQ(send_datagram(vm, 1, kResolver), endpoints.at(0));
