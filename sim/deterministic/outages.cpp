@@ -37,6 +37,20 @@ void change_partition(World& world, const Node& first, const Node& second, int c
   world.network.change_partition(second, first, change);
 }
 
+void isolate_nodes(World& world, const Nodes& nodes, int change) {
+  for (const Node* node : nodes) {
+    for (const Node* other : world.nodes) {
+      change_partition(world, *node, *other, node != other ? change : 0);
+    }
+  }
+}
+
+void isolate_from_controllers(World& world, const Node& host, int change) {
+  for (const Node& controller : world.controllers) {
+    change_partition(world, host, controller, change);
+  }
+}
+
 /// Gives `host` a new incarnation that cannot prove the old one dead, which fences its leases.
 void reinstall_host(World& world, Node& host) {
   world.workload.exempt_host(host, world.scheduler.get_time());
@@ -131,18 +145,28 @@ void reduce_durability(World& world) {
   const Nodes absent_controllers(controllers.begin(), controllers.begin() + controllers.size() / 2);
   const Nodes absent_borders = draw_nodes(world, world.borders, world.borders.size() * 2 / 3);
   kill_nodes(world, absent_controllers);
-  kill_nodes(world, absent_borders);
+  isolate_nodes(world, absent_borders, 1);
+  // An agent's revision would show the cold start that it lacks entries.
+  for (const Node& host : world.hosts) {
+    isolate_from_controllers(world, host, 1);
+  }
   require_commit(world);
   world.count_event("commits on a third of the borders");
 
-  Node& old_controller = *controllers.back();
   kill_controllers(world);
-  kill_nodes(world, draw_nodes(world, world.borders, world.borders.size()));
-  old_controller.start(DiskState::Old);
-  for (const Nodes& nodes : {absent_controllers, absent_borders}) {
-    std::ranges::for_each(nodes, [](Node* node) { node->start(); });
+  for (Node& border : world.borders) {
+    if (std::ranges::count(absent_borders, &border) == 0) {
+      border.kill(true);
+    }
   }
+  controllers.back()->start(DiskState::Old);
+  std::ranges::for_each(absent_controllers, [](Node* node) { node->start(); });
+  run_for(world, 100ms);
+  isolate_nodes(world, absent_borders, -1);
   run_for(world, 4s);
+  for (const Node& host : world.hosts) {
+    isolate_from_controllers(world, host, -1);
+  }
 }
 
 /// A fence skips a dead border, which then starts with only an old disk beside it.
@@ -168,23 +192,18 @@ void skip_dead_border(World& world) {
 void skip_witnesses(World& world) {
   std::ranges::for_each(world.nodes, &Node::back_up_disk);
   const Nodes hosts = draw_nodes(world, world.hosts, world.hosts.size());
-  const auto isolate_hosts = [&](int change) {
-    for (const Node* host : std::span(hosts).subspan(1)) {
-      for (const Node* node : world.nodes) {
-        change_partition(world, *host, *node, node != host ? change : 0);
-      }
-      world.workload.record_silence(*host, world.scheduler.get_time() + 1h);
-    }
-  };
-  isolate_hosts(1);
+  const Nodes absent_hosts(hosts.begin() + 1, hosts.end());
+  for (const Node* host : hosts) {
+    world.workload.record_silence(*host, world.scheduler.get_time() + 1h);
+  }
+  isolate_nodes(world, absent_hosts, 1);
   reinstall_host(world, *hosts.front());
   require_fences(world);
 
   kill_controllers(world);
   kill_nodes(world, draw_nodes(world, world.borders, world.borders.size()));
   hosts.front()->pause();
-  world.workload.record_silence(*hosts.front(), world.scheduler.get_time() + 1h);
-  isolate_hosts(-1);
+  isolate_nodes(world, absent_hosts, -1);
   world.draw_element(world.borders).start(DiskState::Old);
   run_for(world, kMaxReplyLoss);
   hosts.front()->resume();
@@ -193,11 +212,6 @@ void skip_witnesses(World& world) {
 /// A border leaves and joins again, with a new ID, while one host has no controller.
 void replace_border(World& world) {
   const HostNode& host = world.draw_element(world.hosts);
-  const auto isolate_host = [&](int change) {
-    for (const Node& controller : world.controllers) {
-      change_partition(world, host, controller, change);
-    }
-  };
   const auto declare_borders = [&](const Node* absent_border) {
     const std::size_t count = world.borders.size() - (absent_border != nullptr ? 1 : 0);
     world.region.declare_borders(absent_border);
@@ -214,10 +228,10 @@ void replace_border(World& world) {
                  : make_error("{} does not use {} borders", host.get_name(), count);
     });
   };
-  isolate_host(1);
+  isolate_from_controllers(world, host, 1);
   declare_borders(&world.draw_element(world.borders));
   declare_borders(nullptr);
-  isolate_host(-1);
+  isolate_from_controllers(world, host, -1);
   world.count_event("borders learned without a controller");
 }
 
