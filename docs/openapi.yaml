@@ -498,6 +498,23 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangeList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/changes/{id}/rollback:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: rollBackChange
+      summary: Restore the previous content of every resource that one request changed
+      parameters:
+        - name: until
+          in: query
+          description: Search the history from this time back.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -1154,8 +1171,11 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         action: {enum: [created, updated, deleted]}
-        fields: {type: object, description: 'In a dry run, `from` and `to` of each updated field.'}
-        actor: {type: string, description: 'With time and sequence, only in /v1/changes.'}
+        fields: {type: object, description: 'In a dry run or in /v1/changes, `from` and `to` of each updated field.'}
+        actor: {type: string, description: 'With the following fields, only in /v1/changes.'}
+        id: {type: string, description: Shared by the changes of one request.}
+        old: {type: object, description: The resource before an update or a deletion.}
+        new: {type: object, description: The resource after a creation or an update.}
         time: {type: string, format: date-time}
         sequence: {type: integer}
     ChangeResult:

@@ -9,6 +9,14 @@
 
 namespace blocknat::history {
 
+/// Identifies the changes of one request. A log entry may hold those of several.
+struct ChangeSetId {
+  std::uint64_t sequence = 0;
+  int index = 0;
+
+  bool operator==(const ChangeSetId&) const = default;
+};
+
 struct ChangeQuery {
   /// Empty values match everything. `actor` matches "ROLE/NAME" or "NAME".
   std::string name;
@@ -16,13 +24,17 @@ struct ChangeQuery {
   /// Only changes at or before this time.
   std::int64_t end_unix_ms = INT64_MAX;
   std::size_t limit = 100;
+  /// Only the newest change set with this ID.
+  std::optional<ChangeSetId> id;
 };
 
 struct RecordedChange {
-  std::uint64_t sequence = 0;
+  ChangeSetId id;
   std::int64_t time_unix_ms = 0;
   std::string actor;
   proto::ResourceChange change;
+  /// The resource as it was before. Empty for a creation, or if the history lacks it.
+  std::optional<proto::ResourceChange> previous;
 };
 
 struct ChangeSearchResult {

@@ -272,6 +272,9 @@ TEST_P(HistoryTest, FindsChangesByNameActorAndTime) {
   EXPECT_FALSE(result.has_gap);
   EXPECT_THAT(result.changes, ElementsAre(testing::Field(&RecordedChange::actor, "admin/user-100"),
                                           testing::Field(&RecordedChange::actor, "admin/user-10")));
+  EXPECT_EQ(result.changes.at(0).previous.value_or(proto::ResourceChange()).vm().host(), "host-0");
+  EXPECT_FALSE(result.changes.at(1).previous);
+  EXPECT_EQ(search_changes(options.directory, {.id = result.changes.at(1).id}).changes.size(), 8);
   EXPECT_EQ(search_changes(options.directory, {.actor = "user-100"}).changes.size(), 1);
   EXPECT_EQ(search_changes(options.directory, {.end_unix_ms = 50}).changes.size(), 8);
 }

@@ -1,4 +1,6 @@
-// `apply`, `delete` and `changes`.
+// `apply`, `delete`, `changes` and `rollback`.
+
+#include <fmt/ranges.h>
 
 #include <boost/json/serialize.hpp>
 
@@ -104,6 +106,40 @@ void add_delete_command(CLI::App& app, const GlobalOptions& options) {
       });
 }
 
+/// Returns the changed fields of an update, or all fields of a created or deleted resource.
+std::string describe_values(const json::object& change) {
+  std::vector<std::string> descriptions;
+  if (const json::value* fields = change.if_contains("fields")) {
+    for (const auto& field : fields->as_object()) {
+      descriptions.push_back(fmt::format("{}: {} -> {}", field.key_c_str(),
+                                         format_field(field.value(), "/from"),
+                                         format_field(field.value(), "/to")));
+    }
+  } else if (const json::value* content =
+                 change.if_contains(change.contains("new") ? "new" : "old")) {
+    for (const auto& field : content->as_object()) {
+      if (field.key() != "kind" && field.key() != "name") {
+        descriptions.push_back(
+            fmt::format("{}: {}", field.key_c_str(), format_field(field.value(), "")));
+      }
+    }
+  }
+  return fmt::format("{}", fmt::join(descriptions, "; "));
+}
+
+void print_change_history(json::value result) {
+  for (json::value& change : result.at("changes").as_array()) {
+    change.as_object()["values"] = describe_values(change.as_object());
+  }
+  print_table(result.at("changes"), {{"TIME", "/time"},
+                                     {"ID", "/id"},
+                                     {"ACTOR", "/actor"},
+                                     {"ACTION", "/action"},
+                                     {"KIND", "/kind"},
+                                     {"NAME", "/name"},
+                                     {"VALUES", "/values"}});
+}
+
 void add_changes_command(CLI::App& app, const GlobalOptions& options) {
   auto query = std::make_shared<Query>(Query{.path = "/v1/changes"});
   CLI::App& command =
@@ -116,14 +152,23 @@ void add_changes_command(CLI::App& app, const GlobalOptions& options) {
   command
       .add_option("--limit", query->parameters["limit"], "Maximum number of changes (default: 100)")
       ->type_name("COUNT");
-  set_query_action(command, options, query, [](const json::value& result) {
-    print_table(result.at("changes"), {{"TIME", "/time"},
-                                       {"SEQUENCE", "/sequence"},
-                                       {"ACTOR", "/actor"},
-                                       {"ACTION", "/action"},
-                                       {"KIND", "/kind"},
-                                       {"NAME", "/name"}});
-  });
+  set_query_action(command, options, query, print_change_history);
+}
+
+void add_rollback_command(CLI::App& app, const GlobalOptions& options) {
+  auto query = std::make_shared<Query>();
+  CLI::App& command = *app.add_subcommand("rollback", "Undo one change, all or nothing");
+  command.add_option("id", query->name, "The ID that `blocknat changes` shows")->required();
+  command
+      .add_option("--until", query->parameters["until"], "Search the history from this time back")
+      ->type_name("TIME");
+  set_api_action(command, options,
+                 [&options, query, change = add_change_options(command)](api::ApiClient& client) {
+                   const std::string path =
+                       make_resource_path("changes", query->name) + "/rollback";
+                   return submit_change(client, {.path = path, .parameters = query->parameters},
+                                        *change, options);
+                 });
 }
 
 }  // namespace
@@ -132,6 +177,7 @@ void add_change_commands(CLI::App& app, const GlobalOptions& options) {
   add_apply_command(app, options);
   add_delete_command(app, options);
   add_changes_command(app, options);
+  add_rollback_command(app, options);
 }
 
 }  // namespace blocknat::cli

@@ -35,38 +35,77 @@ json::object encode_comparable_fields(const proto::Gateway& gateway) {
 }
 
 template <typename Resource>
-json::object diff_fields(const Resource* previous, const Resource& current) {
-  json::object fields;
-  if (previous == nullptr) {
-    return fields;
+std::optional<proto::ResourceChange> find_named_version(const ResourceTable<Resource>& table,
+                                                        const std::string& name) {
+  const Resource* resource = table.find_by_name(name);
+  if (resource == nullptr) {
+    return std::nullopt;
   }
-  json::object previous_fields = encode_comparable_fields(*previous);
-  for (const auto& [key, value] : encode_comparable_fields(current)) {
-    if (key != "generation" && previous_fields[key] != value) {
-      fields[key] = json::object{{"from", previous_fields[key]}, {"to", value}};
+  proto::ResourceChange version;
+  ResourceTraits<Resource>::select_field(version) = *resource;
+  return version;
+}
+
+json::object encode_version(const proto::ResourceChange& version) {
+  switch (version.change_case()) {
+    case proto::ResourceChange::kBorder:
+      return encode_comparable_fields(version.border());
+    case proto::ResourceChange::kHost:
+      return encode_comparable_fields(version.host());
+    case proto::ResourceChange::kGateway:
+      return encode_comparable_fields(version.gateway());
+    case proto::ResourceChange::kVm:
+      return encode_comparable_fields(version.vm());
+    default:
+      return encode_comparable_fields(version.settings());
+  }
+}
+
+}  // namespace
+
+json::object encode_content(const proto::ResourceChange& version) {
+  json::object content;
+  for (const auto& [key, value] : encode_version(version)) {
+    if (key != "uid" && key != "generation") {
+      content[key] = value;
+    }
+  }
+  return content;
+}
+
+json::object diff_versions(const proto::ResourceChange& previous,
+                           const proto::ResourceChange& current) {
+  json::object previous_content = encode_content(previous);
+  json::object content = encode_content(current);
+  for (const auto& field : previous_content) {
+    content.emplace(field.key(), nullptr);  // An optional field that was removed.
+  }
+  json::object fields;
+  for (const auto& [key, value] : content) {
+    if (previous_content[key] != value) {
+      fields[key] = json::object{{"from", previous_content[key]}, {"to", value}};
     }
   }
   return fields;
 }
 
-json::object diff_change(const ResourceSet& previous, const proto::ResourceChange& change) {
-  switch (change.change_case()) {
-    case proto::ResourceChange::kBorder:
-      return diff_fields(previous.get_borders().find_by_uid(change.border().uid()),
-                         change.border());
-    case proto::ResourceChange::kHost:
-      return diff_fields(previous.get_hosts().find_by_uid(change.host().uid()), change.host());
-    case proto::ResourceChange::kGateway:
-      return diff_fields(previous.get_gateways().find_by_uid(change.gateway().uid()),
-                         change.gateway());
-    case proto::ResourceChange::kVm:
-      return diff_fields(previous.get_vms().find_by_uid(change.vm().uid()), change.vm());
+std::optional<proto::ResourceChange> find_version(const ResourceSet& resources,
+                                                  const proto::ResourceReference& target) {
+  switch (target.kind()) {
+    case proto::RESOURCE_KIND_BORDER:
+      return find_named_version(resources.get_borders(), target.name());
+    case proto::RESOURCE_KIND_HOST:
+      return find_named_version(resources.get_hosts(), target.name());
+    case proto::RESOURCE_KIND_GATEWAY:
+      return find_named_version(resources.get_gateways(), target.name());
+    case proto::RESOURCE_KIND_VM:
+      return find_named_version(resources.get_vms(), target.name());
     default:
-      return diff_fields(&previous.get_settings(), change.settings());
+      proto::ResourceChange version;
+      *version.mutable_settings() = resources.get_settings();
+      return version;
   }
 }
-
-}  // namespace
 
 std::string_view get_change_action(const proto::ResourceChange& change) {
   if (change.has_deletion()) {
@@ -90,8 +129,10 @@ json::object encode_change_set(const proto::ResourceChangeSet& change_set,
     const std::string_view action = get_change_action(change);
     ++counts[action];
     json::object object = encode_change(change);
-    if (previous != nullptr && action == "updated") {
-      object["fields"] = diff_change(*previous, change);
+    if (const auto version = previous != nullptr && action == "updated"
+                                 ? find_version(*previous, get_change_target(change))
+                                 : std::nullopt) {
+      object["fields"] = diff_versions(*version, change);
     }
     changes.emplace_back(std::move(object));
   }

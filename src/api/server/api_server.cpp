@@ -35,7 +35,8 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
     add_change_routes(router_, context_);
     add_traffic_routes(router_, context_);
     add_reload_routes(router_, context_);
-    add_history_routes(router_, context_, recorder_);
+    add_history_routes(router_, context_, history_queries_);
+    add_change_history_routes(router_, context_, history_queries_);
     poll_readiness();
   }
 
@@ -102,6 +103,8 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
   history::HistoryRecorder recorder_;
   Timer readiness_timer_{context_.loop, [this] { poll_readiness(); }};
   Router router_;
+  /// After `router_`, whose handlers its results call.
+  HistoryQueries history_queries_{context_, recorder_};
   std::map<unsigned, std::uint64_t> response_counts_;
   std::unique_ptr<HttpServer> http_server_;
 };

@@ -1,10 +1,8 @@
-// Queries of the lease and change history.
+// Queries of the lease history.
 
-#include "api/changes/change_encoding.h"
-#include "api/headers.h"
+#include "api/server/history_queries.h"
 #include "api/server/routes.h"
 #include "api/timestamp.h"
-#include "history/change_search.h"
 #include "history/former_vms.h"
 #include "history/history_recorder.h"
 #include "history/lease_lookup.h"
@@ -14,8 +12,6 @@ namespace blocknat::api {
 namespace {
 
 namespace json = boost::json;
-
-constexpr std::size_t kMaxConcurrentQueries = 16;
 
 json::value encode_optional_time(std::optional<std::int64_t> unix_ms) {
   return unix_ms ? json::value(format_timestamp(*unix_ms)) : json::value();
@@ -49,16 +45,6 @@ json::object encode_match(const ResourceSet& current_resources, LeaseId lease_id
           {"candidates_since", encode_optional_time(match.search_start_unix_ms)}};
 }
 
-/// Each controller records its own history, so another one may not have the gap.
-HttpResponse make_history_response(json::object body, bool is_complete) {
-  body["complete"] = is_complete;
-  HttpResponse response = make_json_response(body);
-  if (!is_complete) {
-    response.headers[kStaleHeader] = "the history has a gap, so the answer may be incomplete";
-  }
-  return response;
-}
-
 HttpResponse make_lookup_response(const ApiContext& context, Endpoint endpoint,
                                   std::int64_t unix_ms, const history::LookupResult& result) {
   json::array leases;
@@ -77,29 +63,10 @@ HttpResponse make_lookup_response(const ApiContext& context, Endpoint endpoint,
                                result.gaps.empty());
 }
 
-HttpResponse make_changes_response(const history::ChangeSearchResult& result) {
-  json::array changes;
-  for (const history::RecordedChange& recorded : result.changes) {
-    json::object change = encode_change(recorded.change);
-    change["time"] = format_timestamp(recorded.time_unix_ms);
-    change["sequence"] = recorded.sequence;
-    change["actor"] = recorded.actor;
-    changes.emplace_back(std::move(change));
-  }
-  json::array warnings;
-  if (result.search_start_unix_ms) {
-    warnings.emplace_back(
-        fmt::format("searched back to {} only; pass that time as `until` to continue",
-                    format_timestamp(*result.search_start_unix_ms)));
-  }
-  return make_history_response({{"changes", std::move(changes)}, {"warnings", std::move(warnings)}},
-                               !result.has_gap);
-}
-
 class HistoryRoutes {
  public:
-  HistoryRoutes(ApiContext& context, history::HistoryRecorder& recorder)
-      : context_(context), recorder_(recorder), worker_(context.loop) {}
+  HistoryRoutes(ApiContext& context, HistoryQueries& queries)
+      : context_(context), queries_(queries) {}
 
   void look_up_endpoint(const Request& request, const Responder& respond) {
     context_.require_caught_up();
@@ -137,56 +104,21 @@ class HistoryRoutes {
                 respond);
   }
 
-  void list_changes(const Request& request, const Responder& respond) {
-    context_.require_caught_up();
-    const history::ChangeQuery query{
-        .name = request.get_text("name"),
-        .actor = request.get_text("actor"),
-        .end_unix_ms = request.get_time("until", get_unix_milliseconds(), TimeDirection::Past)
-                           .value_or(INT64_MAX),
-        .limit = request.get_integer("limit", 100, 10'000)};
-    const auto search = [query](const std::filesystem::path& directory, bool is_current) {
-      history::ChangeSearchResult result = history::search_changes(directory, query);
-      result.has_gap |= !is_current;
-      return result;
-    };
-    start_query(search, make_changes_response, respond);
-  }
-
  private:
-  /// Flushes the history, runs `search` on the worker, and responds with the encoded result.
   void start_query(const auto& search, auto make_response, const Responder& respond) {
-    if (query_count_ == kMaxConcurrentQueries) {
-      throw ApiError(ErrorCode::TooManyRequests, "{} history queries are in progress; retry later",
-                     query_count_);
-    }
-    ++query_count_;
-    const bool has_leader = !context_.control_plane.get_cluster_status().leader.empty();
-    recorder_.flush_state(context_.control_plane.get_state(), [=, this](bool is_current) {
-      worker_.submit_job(
-          std::bind_front(search, recorder_.get_directory(), is_current && has_leader),
-          [=, this](const auto& result) {
-            --query_count_;
-            respond(make_response(result));
-          });
-    });
+    queries_.start_query(search, [=](const auto& result) { respond(make_response(result)); });
   }
 
   ApiContext& context_;
-  history::HistoryRecorder& recorder_;
-  std::size_t query_count_ = 0;
-  WorkerThread worker_;
+  HistoryQueries& queries_;
 };
 
 }  // namespace
 
-void add_history_routes(Router& router, ApiContext& context, history::HistoryRecorder& recorder) {
-  const auto routes = std::make_shared<HistoryRoutes>(context, recorder);
+void add_history_routes(Router& router, ApiContext& context, HistoryQueries& queries) {
+  const auto routes = std::make_shared<HistoryRoutes>(context, queries);
   router.add_route("GET", "/v1/lookup/{}", Access::Viewer,
                    std::bind_front(&HistoryRoutes::look_up_endpoint, routes), {"at", "tolerance"});
-  router.add_route("GET", "/v1/changes", Access::Viewer,
-                   std::bind_front(&HistoryRoutes::list_changes, routes),
-                   {"name", "actor", "until", "limit"});
 }
 
 }  // namespace blocknat::api

@@ -2,10 +2,7 @@
 
 #include "api/api_context.h"
 #include "api/router.h"
-
-namespace blocknat::history {
-class HistoryRecorder;
-}
+#include "api/server/history_queries.h"
 
 /// Route groups, one per source file. docs/openapi.yaml specifies every route.
 namespace blocknat::api {
@@ -16,6 +13,7 @@ void add_lease_routes(Router& router, ApiContext& context);
 void add_change_routes(Router& router, ApiContext& context);
 void add_traffic_routes(Router& router, ApiContext& context);
 void add_reload_routes(Router& router, ApiContext& context);
-void add_history_routes(Router& router, ApiContext& context, history::HistoryRecorder& recorder);
+void add_history_routes(Router& router, ApiContext& context, HistoryQueries& queries);
+void add_change_history_routes(Router& router, ApiContext& context, HistoryQueries& queries);
 
 }  // namespace blocknat::api
