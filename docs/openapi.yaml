@@ -1009,6 +1009,16 @@ components:
         refusals: {type: object, additionalProperties: {type: integer}}
         attachment_id: {type: integer}
         attachment_error: {type: string}
+        stale: {type: boolean, description: 'The host does not answer, so the counters are from its last report.'}
+        last_refusal:
+          type: object
+          description: Only in /v1/top.
+          required: [reason, description, age_ms, recent]
+          properties:
+            reason: {type: string}
+            description: {type: string}
+            age_ms: {type: integer}
+            recent: {type: boolean, description: Within the last minute. `sort=refused` lists such VMs first.}
         name: {type: string, description: 'With gateway and host, only in /v1/top.'}
         gateway: {type: string}
         host: {type: string}

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRefreshInterval = 500ms;
 constexpr Duration kCleanupInterval = 1min;
+constexpr std::uint64_t kRecentRefusalMs = 60'000;
 /// Bounds the number of metric series, whatever reason names agents send.
 constexpr std::size_t kMaxReasonCount = 16;
 
@@ -16,6 +17,10 @@ const proto::VmUsage& find_usage(const auto& usages, const proto::Vm& vm) {
 }
 
 }  // namespace
+
+bool has_recent_refusal(const proto::VmUsage& usage) {
+  return !usage.refusals().empty() && usage.last_refusal_age_ms() < kRecentRefusalMs;
+}
 
 std::uint64_t count_refusals(const proto::VmUsage& usage) {
   std::uint64_t total = 0;
@@ -36,14 +41,21 @@ const proto::VmUsage& UsageCache::get_vm_usage(const proto::Vm& vm, MonotonicTim
   }
   HostEntry& host = hosts_[vm.host_uid()];
   if (current_time >= host.refresh_time) {
+    refresh_host(vm.host_uid(), host,
+                 host.vms.empty() ? 0s : current_time - host.refresh_time + kRefreshInterval);
     host.refresh_time = current_time + kRefreshInterval;
-    refresh_host(vm.host_uid(), host);
   }
   return find_usage(host.vms, vm);
 }
 
-void UsageCache::refresh_host(std::uint32_t host_uid, HostEntry& host) {
-  const std::string statistics = control_plane_.get_host_status(HostId(host_uid)).statistics;
+void UsageCache::refresh_host(std::uint32_t host_uid, HostEntry& host, Duration elapsed) {
+  const controller::HostStatus status = control_plane_.get_host_status(HostId(host_uid));
+  const std::string& statistics = status.statistics;
+  host.is_stale = !status.is_connected;
+  // A refusal in the last report of a dead host must not stay recent.
+  for (auto& [attachment_id, usage] : host.vms) {
+    usage.set_last_refusal_age_ms(usage.last_refusal_age_ms() + to_milliseconds(elapsed));
+  }
   const std::uint64_t statistics_hash = hash_bytes(statistics);
   proto::HostUsage report;
   if (statistics.empty() || statistics_hash == host.statistics_hash ||
@@ -52,6 +64,8 @@ void UsageCache::refresh_host(std::uint32_t host_uid, HostEntry& host) {
   }
   decltype(host.vms) vms;
   for (proto::VmUsage& usage : *report.mutable_vms()) {
+    usage.set_last_refusal_age_ms(usage.last_refusal_age_ms() +
+                                  to_milliseconds(status.report_age.value_or(0s)));
     vms[usage.vm_id()].Swap(&usage);
   }
   // The first report is the baseline: its refusals may be arbitrarily old.

@@ -9,6 +9,9 @@
 
 namespace blocknat::api {
 
+/// Returns whether the VM had a connection refused within the last minute.
+bool has_recent_refusal(const proto::VmUsage& usage);
+
 std::uint64_t count_refusals(const proto::VmUsage& usage);
 
 /// Returns the VM's live flows plus held tuples.
@@ -44,6 +47,9 @@ class UsageCache {
   /// with a later `current_time`.
   const proto::VmUsage& get_vm_usage(const proto::Vm& vm, MonotonicTime current_time);
 
+  /// Returns whether the host was disconnected at the last get_vm_usage of one of its VMs.
+  bool is_host_stale(std::uint32_t host_uid) { return hosts_[host_uid].is_stale; }
+
   /// Returns the refusals seen by get_vm_usage. They do not decrease when a VM is deleted.
   const RefusalTotals& get_gateway_refusals(std::uint32_t gateway_uid) {
     return refusals_by_gateway_[gateway_uid];
@@ -58,12 +64,13 @@ class UsageCache {
   struct HostEntry {
     MonotonicTime refresh_time = MonotonicTime::min();
     std::uint64_t statistics_hash = 0;
+    bool is_stale = false;
     std::unordered_map<std::uint64_t, proto::VmUsage> vms;
     /// The last values of each VM, also of one that the last report had no space for.
     std::unordered_map<std::uint64_t, TrafficTotals> vm_traffic;
   };
 
-  void refresh_host(std::uint32_t host_uid, HostEntry& host);
+  void refresh_host(std::uint32_t host_uid, HostEntry& host, Duration elapsed);
   void add_refusals(std::uint32_t gateway_uid, const proto::VmUsage& previous,
                     const proto::VmUsage& current);
   /// Returns the VM's new values.

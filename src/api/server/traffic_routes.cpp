@@ -26,6 +26,12 @@ std::uint64_t count_live_flows(const proto::VmUsage& usage) {
   return usage.live_flows();
 }
 
+/// Ranks the VMs that are being refused before those with older refusals.
+std::uint64_t rank_refusals(const proto::VmUsage& usage) {
+  constexpr std::uint64_t kRecentRank = std::uint64_t{1} << 63;
+  return count_refusals(usage) | (has_recent_refusal(usage) ? kRecentRank : 0);
+}
+
 std::string_view get_protocol_name(std::uint32_t protocol) {
   return protocol <= UINT8_MAX ? to_string(static_cast<IpProtocol>(protocol)) : "other";
 }
@@ -58,18 +64,43 @@ json::array encode_destinations(VmScope& scope, const AgentResponses& result, st
   return take_top_rows(std::move(rows), limit);
 }
 
-json::array encode_top_vms(const VmScope& scope, UsageMetric get_metric, std::size_t limit) {
-  RankedRows rows;
+json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
+                           const AgentResponses& result) {
+  json::object row = encode_usage(entry.usage);
+  row["name"] = entry.vm.name();
+  row["gateway"] = entry.vm.gateway();
+  row["host"] = entry.vm.host();
+  row["stale"] = !result.responses.contains(HostId(entry.vm.host_uid()));
+  const proto::Gateway* gateway =
+      context.get_resources().get_gateways().find_by_uid(entry.vm.gateway_uid());
+  if (gateway != nullptr && !entry.usage.refusals().empty()) {
+    const DiagnosisInput input{
+        .vm = entry.vm,
+        .gateway = *gateway,
+        .pool = context.control_plane.get_pool_status(GatewayId(gateway->uid())),
+        .usage = entry.usage};
+    row["last_refusal"] = json::object{{"reason", entry.usage.last_refusal_reason()},
+                                       {"description", describe_last_refusal(input)},
+                                       {"age_ms", entry.usage.last_refusal_age_ms()},
+                                       {"recent", has_recent_refusal(entry.usage)}};
+  }
+  return row;
+}
+
+json::array encode_top_vms(ApiContext& context, const VmScope& scope, const AgentResponses& result,
+                           UsageMetric get_metric, std::size_t limit) {
+  std::multimap<std::uint64_t, const ScopedVm*, std::greater<>> ranked_vms;
   for (const auto& [attachment_id, entry] : scope.vms) {
-    if (get_metric(entry.usage) != 0) {
-      json::object row{
-          {"name", entry.vm.name()}, {"gateway", entry.vm.gateway()}, {"host", entry.vm.host()}};
-      const json::object usage = encode_usage(entry.usage);
-      row.insert(usage.begin(), usage.end());
-      rows.emplace(get_metric(entry.usage), std::move(row));
+    if (const std::uint64_t metric = get_metric(entry.usage); metric != 0) {
+      ranked_vms.emplace(metric, &entry);
     }
   }
-  return take_top_rows(std::move(rows), limit);
+  json::array rows;
+  for (auto ranked = ranked_vms.begin(); ranked != ranked_vms.end() && rows.size() < limit;
+       ++ranked) {
+    rows.emplace_back(encode_top_vm(context, *ranked->second, result));
+  }
+  return rows;
 }
 
 json::array encode_flows(VmScope& scope, const AgentResponses& result, std::size_t limit) {
@@ -124,7 +155,7 @@ void list_top_users(ApiContext& context, const Request& request, const Responder
     throw ApiError(ErrorCode::Invalid, "sort: expected ports, refused or bytes, found {}",
                    config::quote_input(sort));
   }
-  const UsageMetric get_metric = sort == "refused" ? count_refusals
+  const UsageMetric get_metric = sort == "refused" ? rank_refusals
                                  : sort == "bytes" ? count_bytes
                                                    : count_ports;
   VmScope selected = select_scope(context, request, get_metric);
@@ -132,7 +163,7 @@ void list_top_users(ApiContext& context, const Request& request, const Responder
   query_scope(
       context, std::move(selected), respond,
       [&context, limit, get_metric](VmScope& scope, const AgentResponses& result) -> json::object {
-        return {{"vms", encode_top_vms(scope, get_metric, limit)},
+        return {{"vms", encode_top_vms(context, scope, result, get_metric, limit)},
                 {"destinations", encode_destinations(scope, result, limit)},
                 {"warnings", describe_unanswered_hosts(context.get_resources(), result)}};
       });

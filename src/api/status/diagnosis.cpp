@@ -4,13 +4,12 @@
 #include <map>
 
 #include "api/status/service_alerts.h"
+#include "api/usage_cache.h"
 
 namespace blocknat::api {
 namespace {
 
 using Findings = std::vector<Finding>;
-
-constexpr std::uint64_t kRecentRefusalMs = 60'000;
 
 struct Explanation {
   std::string cause;
@@ -205,8 +204,7 @@ void check_refusals(const DiagnosisInput& input, Findings& findings) {
           fmt::format(" The last was {}s ago, to {}.", usage.last_refusal_age_ms() / 1000,
                       format_endpoint(usage.last_refused_address(), usage.last_refused_port()));
     }
-    findings.push_back(
-        {is_latest && usage.last_refusal_age_ms() < kRecentRefusalMs, reason, message, remedy});
+    findings.push_back({is_latest && has_recent_refusal(usage), reason, message, remedy});
   }
 }
 
@@ -226,7 +224,7 @@ void check_holds(const DiagnosisInput& input, Findings& findings) {
       busiest.port_count() - std::min(busiest.port_count(), input.usage.live_flows());
   if (min_held_count > busiest.port_count() / 2) {
     findings.push_back(
-        {input.usage.last_refusal_age_ms() < kRecentRefusalMs, "held_ports",
+        {has_recent_refusal(input.usage), "held_ports",
          fmt::format("The VM uses {} ports toward {}. At least {} of them belong to closed "
                      "connections, each held for reuse_delay={}.",
                      busiest.port_count(),
@@ -263,6 +261,10 @@ void check_drops(const DiagnosisInput& input, Findings& findings) {
 
 std::string format_endpoint(std::uint32_t address, std::uint32_t port) {
   return to_string(Endpoint{Ipv4Address(address), static_cast<std::uint16_t>(port)});
+}
+
+std::string describe_last_refusal(const DiagnosisInput& input) {
+  return explain_refusal(input, input.usage.last_refusal_reason()).cause;
 }
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {

@@ -40,6 +40,9 @@ struct Finding {
 /// Explains why the VM's connections fail or are at risk. Active findings come first.
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input);
 
+/// Completes "it was refused because ...". It needs only `vm`, `gateway`, `pool` and `usage`.
+std::string describe_last_refusal(const DiagnosisInput& input);
+
 std::string format_endpoint(std::uint32_t address, std::uint32_t port);
 
 }  // namespace blocknat::api

@@ -53,7 +53,13 @@ def test_page_follows_the_cluster_without_a_reload(cluster, ui_endpoint, browser
 
     pairs = TcpServer(cluster).open_pairs("vm-0", 101)
     wait_for_text(browser, "top-vms", rf"vm-0\s+host-0\s+{len(pairs)}")
-    wait_for_text(browser, "refusals", r"vm-0\s+1\s+vm_port_limit")
+    wait_for_text(browser, "refusals", r"vm-0\s+shop\s+1\s+\d+ s ago, because the VM reached its limit of 100 ports")
+    assert browser.find_element(By.CSS_SELECTOR, "#refusals a").get_attribute("hash") == "#shop"
+    wait_until(lambda: cluster.get_json("get", "vm", "vm-0")["status"]["live_flows"] == len(pairs))
+    for name in "host-0", "controller-2":
+        cluster.run_cli("dev", "pause", name)
+    wait_for_text(browser, "summary", r"(?s)Missing: controller-2.*Missing: host-0")
+    wait_for_text(browser, "top-vms", rf"vm-0\s+host-0\s+stale\s+{len(pairs)}")
     cluster.run_cli("dev", "kill", "border-1")
     wait_for_text(browser, "borders", r"border-1\s+down")
     wait_for_text(browser, "health", "degraded")
@@ -61,7 +67,45 @@ def test_page_follows_the_cluster_without_a_reload(cluster, ui_endpoint, browser
 
     for index in range(3):
         cluster.run_cli("dev", "kill", f"controller-{index}")
+    wait_for_text(browser, "health", "unreachable")
     wait_for_text(browser, "alerts", "out of date")
+    cluster.run_cli("dev", "start", "controller-0")
+    wait_for_text(browser, "alerts", "StoreUnavailable: .*1 of 3 controllers")
+
+
+def test_page_names_inactive_addresses_and_stays_usable_with_a_large_gateway(cluster, ui_endpoint, browser):
+    long_name = "w" * 63
+    pairs = TcpServer(cluster).open_pairs("vm-0")
+    moved_address = pairs[0][1].getpeername()[0]
+    api = ApiSession(cluster)
+    [blog_address] = api.get("/v1/gateways/blog")["addresses"]
+    pairs += TcpServer(cluster).open_pairs("vm-2")
+    api.send_request("POST", f"/v1/addresses/{blog_address}/drain")
+    api.send_request("POST", "/v1/apply", {"gateways": [
+        {"name": long_name, "addresses": ["198.18.0.0/24"]}, {"name": "shop", "tenant": "acme", "addresses": []},
+        {"name": "heir", "addresses": [moved_address]}]})
+    browser.set_window_size(1280, 900)
+
+    browser.get(f"http://{ui_endpoint}/#heir")
+    wait_for_text(browser, "health", "outage")
+    wait_for_text(browser, "alerts", "NoUsableBlock: tenants cannot connect: gateway blog has no active address")
+    for row in r"blog\s+globex\s+2\s+-\s+1 draining", r"heir\s+0\s+-\s+1 pending", r"acme\s+2\s+-\s+no address":
+        wait_for_text(browser, "gateways", row)
+    wait_for_text(browser, "block-maps", f"{moved_address}: pending")
+
+    browser.get(f"http://{ui_endpoint}/#absent")
+    wait_for_text(browser, "gateway-summary", 'there is no gateway named "absent"')
+    assert browser.find_element(By.ID, "block-maps").text == ""
+
+    browser.get(f"http://{ui_endpoint}/#{long_name}")
+    wait_for_text(browser, "address-range", "Addresses 1-8 of 256")
+    browser.find_element(By.ID, "next-addresses").click()
+    wait_for_text(browser, "block-maps", r"^198\.18\.0\.8: 0 leased")
+    assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 8
+    assert browser.execute_script("return [...document.querySelectorAll('html, section, .scrollable')]"
+                                  ".every((element) => element.scrollWidth <= element.clientWidth)")
+    browser.save_screenshot("/tmp/op/page.png")  # TMP
+    assert browser.get_log("browser") == []
 
 
 def test_controller_serves_the_page_and_the_proxy_serves_nothing_else(cluster, ui_endpoint):
