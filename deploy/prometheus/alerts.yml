@@ -111,6 +111,14 @@ groups:
         annotations:
           summary: Many hosts are silent at once, so none is revoked.
 
+      - alert: BlocknatLeaseHistoryShort
+        expr: >-
+          (time() - blocknat_history_start_timestamp_seconds) / 86400
+          * blocknat_history_capacity_bytes / (blocknat_history_bytes > 0) < 90
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} has room for only {{ $value | humanize }} days of lease history.
       - alert: BlocknatLeaseHistoryGap
         expr: increase(blocknat_history_write_failures_total[15m]) > 0
         labels: {severity: warning}

@@ -1,1 +1,2 @@
-blocknat_add_library(history DEPENDS blocknat_io blocknat_state)
+pkg_check_modules(history_zstd REQUIRED IMPORTED_TARGET GLOBAL libzstd)
+blocknat_add_library(history DEPENDS blocknat_io blocknat_state PkgConfig::history_zstd)

@@ -24,6 +24,7 @@ class HistoryRecorder {
   void flush_state(const ClusterState& state, std::function<void(bool is_current)> callback);
 
   const std::filesystem::path& get_directory() const { return options_.directory; }
+  HistoryUsage get_usage() const { return writer_.get_usage(); }
   std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:

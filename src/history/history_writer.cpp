@@ -1,6 +1,7 @@
 #include "history/history_writer.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
 #include "io/file.h"
 
@@ -15,6 +16,9 @@ Result<HistoryWriter::Position> HistoryWriter::resume_segment() {
   }
   const fs::path& path = files.back().path;
   BLOCKNAT_ASSIGN_OR_RETURN(reader, SegmentReader::open(path));
+  if (reader.is_compressed()) {
+    return make_error("{} is closed", path.string());
+  }
   const std::size_t records_offset = reader.get_offset();
   while (reader.advance_frame()) {
   }
@@ -39,6 +43,11 @@ Status HistoryWriter::start_segment(const Frame& snapshot, std::int64_t start_un
   std::string contents(kSegmentMagic);
   append_frame(snapshot, contents);
   BLOCKNAT_RETURN_IF_ERROR(write_file_durably(path, contents, 0640));
+  // Only now, so that the newest segment is never a compressed one.
+  if (const Status status = files.empty() ? Status() : compress_segment(files.back().path);
+      !status) {
+    spdlog::warn("{} stays uncompressed: {}", files.back().path.native(), status.error().message);
+  }
   return open_segment(path);
 }
 
@@ -58,7 +67,29 @@ Status HistoryWriter::open_segment(const fs::path& path) {
   if (!descriptor_.is_valid()) {
     return make_system_error("cannot open {}", path.string());
   }
+  measure_usage();
   return {};
+}
+
+HistoryUsage HistoryWriter::get_usage() const {
+  const std::scoped_lock lock(usage_mutex_);
+  return usage_;
+}
+
+void HistoryWriter::measure_usage() {
+  const std::vector<SegmentFile> files = list_segments(options_.directory);
+  HistoryUsage usage{.start_unix_ms = files.empty() ? 0 : files.front().start_unix_ms};
+  for (std::size_t index = 0; index + 1 < files.size(); ++index) {
+    usage.closed_bytes += files[index].size;
+  }
+  std::error_code error;
+  const std::uintmax_t available_bytes = fs::space(options_.directory, error).available;
+  const std::uintmax_t growth_bytes =
+      std::min(options_.max_total_bytes,
+               available_bytes - std::min(available_bytes, options_.min_available_bytes));
+  usage.capacity_bytes = std::min(options_.max_total_bytes, usage.closed_bytes + growth_bytes);
+  const std::scoped_lock lock(usage_mutex_);
+  usage_ = usage;
 }
 
 void HistoryWriter::delete_old_segments() const {

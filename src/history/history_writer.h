@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "history/segment.h"
 #include "io/file_descriptor.h"
 
@@ -14,6 +16,14 @@ struct HistoryOptions {
   std::uintmax_t min_available_bytes = std::uintmax_t{1} << 30;
   /// A segment is closed at this many bytes of records, which bounds the time of a lookup.
   std::size_t max_record_bytes = 32 << 20;
+};
+
+/// The history's use of the disk, when its newest segment was started or resumed.
+struct HistoryUsage {
+  std::int64_t start_unix_ms = 0;
+  std::uintmax_t closed_bytes = 0;
+  /// The size at which the oldest segments are deleted, by either limit of HistoryOptions.
+  std::uintmax_t capacity_bytes = 0;
 };
 
 /// Appends to the segment files with blocking I/O.
@@ -32,13 +42,18 @@ class HistoryWriter {
   /// `frames` holds the successors of the last written revision. After an error, every call fails
   /// until start_segment succeeds.
   Status append_records(std::string_view frames);
+  /// Thread-safe.
+  HistoryUsage get_usage() const;
 
  private:
   Status open_segment(const std::filesystem::path& path);
   void delete_old_segments() const;
+  void measure_usage();
 
   HistoryOptions options_;
   FileDescriptor descriptor_;
+  mutable std::mutex usage_mutex_;
+  HistoryUsage usage_;
 };
 
 }  // namespace blocknat::history

@@ -6,6 +6,8 @@
 #include <regex>
 
 #include "base/hash.h"
+#include "history/compression.h"
+#include "io/file.h"
 
 namespace blocknat::history {
 namespace {
@@ -27,6 +29,13 @@ std::uint32_t compute_checksum(const Frame& frame) {
   return static_cast<std::uint32_t>(
       hash_bytes(frame.payload,
                  combine_hashes(combine_hashes(revision.epoch, revision.sequence), revision.hash)));
+}
+
+std::string read_magic(std::istream& input) {
+  static_assert(kSegmentMagic.size() == kCompressedSegmentMagic.size());
+  std::string magic(kSegmentMagic.size(), '\0');
+  input.read(magic.data(), std::ssize(magic));
+  return magic;
 }
 
 }  // namespace
@@ -63,12 +72,25 @@ void append_frame(const Frame& frame, std::string& output) {
   output.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(frame.payload);
 }
 
-Result<SegmentReader> SegmentReader::open(std::unique_ptr<std::istream> input) {
-  std::string magic(kSegmentMagic.size(), '\0');
-  if (!input->read(magic.data(), std::ssize(magic)) || magic != kSegmentMagic) {
-    return make_error("the segment is unreadable or does not start with {:?}", kSegmentMagic);
+Status compress_segment(const fs::path& path) {
+  std::ifstream input(path, std::ios::binary);
+  if (read_magic(input) != kSegmentMagic) {
+    return {};
   }
-  SegmentReader reader(std::move(input));
+  std::string contents(kCompressedSegmentMagic);
+  BLOCKNAT_RETURN_IF_ERROR(compress_stream(input, contents));
+  return write_file_durably(path, contents, 0640);
+}
+
+Result<SegmentReader> SegmentReader::open(std::unique_ptr<std::istream> input) {
+  const std::string magic = read_magic(*input);
+  const bool is_compressed = magic == kCompressedSegmentMagic;
+  if (!is_compressed && magic != kSegmentMagic) {
+    return make_error("the segment is unreadable or does not start with {:?} or {:?}",
+                      kSegmentMagic, kCompressedSegmentMagic);
+  }
+  SegmentReader reader(is_compressed ? decompress_stream(std::move(input)) : std::move(input));
+  reader.is_compressed_ = is_compressed;
   if (!reader.advance_frame()) {
     return make_error("the segment's snapshot is corrupt");
   }

@@ -13,6 +13,8 @@
 namespace blocknat::history {
 
 inline constexpr std::string_view kSegmentMagic = "blocknat-history 2\n";
+/// A closed segment has this magic string instead, and the same frames as a Zstandard stream.
+inline constexpr std::string_view kCompressedSegmentMagic = "blocknat-history 3\n";
 
 struct SegmentFile {
   std::filesystem::path path;
@@ -34,6 +36,9 @@ struct Frame {
 
 void append_frame(const Frame& frame, std::string& output);
 
+/// Replaces a segment by its compressed form, atomically. Does nothing if it already is compressed.
+Status compress_segment(const std::filesystem::path& path);
+
 /// Reads a segment one frame at a time.
 class SegmentReader {
  public:
@@ -43,7 +48,8 @@ class SegmentReader {
 
   /// Returns the last intact frame, initially the snapshot. advance_frame invalidates its payload.
   Frame get_frame() const { return {.revision = revision_, .payload = payload_}; }
-  /// Returns the file offset of the end of that frame.
+  bool is_compressed() const { return is_compressed_; }
+  /// Returns the offset of the end of that frame, in the uncompressed segment.
   std::size_t get_offset() const { return offset_; }
   /// Returns false at the end of the segment, and at a torn or corrupt frame.
   bool advance_frame();
@@ -52,6 +58,7 @@ class SegmentReader {
   explicit SegmentReader(std::unique_ptr<std::istream> input) : input_(std::move(input)) {}
 
   std::unique_ptr<std::istream> input_;
+  bool is_compressed_ = false;
   Revision revision_;
   std::string payload_;
   std::size_t offset_ = kSegmentMagic.size();

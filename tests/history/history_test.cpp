@@ -1,6 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <sstream>
+
+#include "base/hash.h"
 #include "history/change_search.h"
+#include "history/compression.h"
 #include "history/history_recorder.h"
 #include "history/lease_lookup.h"
 #include "io/file.h"
@@ -253,6 +257,42 @@ TEST_P(HistoryTest, DeletesTheOldestSegmentsAtTheSizeLimit) {
   EXPECT_LE(total_bytes, options.max_total_bytes);
   EXPECT_THAT(look_up_port(120), ElementsAre(testing::StartsWith("gap 0-")));
   EXPECT_THAT(look_up_port(1020), ElementsAre("acme/host-0/vm-0"));
+}
+
+TEST_P(HistoryTest, CompressesEverySegmentButTheNewest) {
+  options.max_record_bytes = 1;
+  restart_recorder();
+  grant_block(1, 100);
+  free_block(200);
+
+  const std::vector<SegmentFile> files = list_segments(options.directory);
+  ASSERT_GE(files.size(), 3);
+  std::uintmax_t closed_bytes = 0;
+  for (const SegmentFile& file : files) {
+    const bool is_closed = &file != &files.back();
+    EXPECT_EQ(SegmentReader::open(file.path).value().is_compressed(), is_closed);
+    closed_bytes += is_closed ? file.size : 0;
+  }
+  EXPECT_EQ(recorder->get_usage().closed_bytes, closed_bytes);
+  EXPECT_THAT(look_up_port(150), ElementsAre("acme/host-0/vm-0"));
+}
+
+TEST(CompressionTest, RestoresAStreamOfSeveralBuffersAndEndsAtATruncation) {
+  std::string text;
+  for (std::uint64_t index = 0; text.size() < 1'000'000; ++index) {
+    text += std::to_string(mix_bits(index));
+  }
+  std::istringstream input(text);
+  std::string compressed;
+  ASSERT_TRUE(compress_stream(input, compressed));
+  const auto decompress_text = [](const std::string& bytes) {
+    const auto stream = decompress_stream(std::make_unique<std::istringstream>(bytes));
+    return std::string(std::istreambuf_iterator<char>(*stream), {});
+  };
+
+  EXPECT_TRUE(decompress_text(compressed) == text);
+  const std::string prefix = decompress_text(compressed.substr(0, compressed.size() / 2));
+  EXPECT_TRUE(!prefix.empty() && prefix.size() < text.size() && text.starts_with(prefix));
 }
 
 TEST_P(HistoryTest, CountsWriteFailuresAndClaimsNoCoverage) {

@@ -57,6 +57,14 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
     writer.add_counter("blocknat_history_write_failures_total",
                        "Failed writes of the lease history; each leaves a gap.",
                        recorder_.get_failure_count());
+    const history::HistoryUsage usage = recorder_.get_usage();
+    writer.add_gauge("blocknat_history_start_timestamp_seconds",
+                     "Time of the oldest lease history.",
+                     static_cast<double>(usage.start_unix_ms) / 1000);
+    writer.add_gauge("blocknat_history_bytes", "Size of the closed segments of the lease history.",
+                     usage.closed_bytes);
+    writer.add_gauge("blocknat_history_capacity_bytes",
+                     "Size at which the oldest lease history is deleted.", usage.capacity_bytes);
     for (const auto& [status, count] : response_counts_) {
       writer.add_counter("blocknat_api_responses_total", "API responses by HTTP status.", count,
                          {{"status", std::to_string(status)}});
