@@ -515,6 +515,27 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/authority/rotate:
+    post:
+      operationId: advanceRotation
+      summary: Advance the rotation of the certificate authorities by one stage, if that is safe
+      parameters:
+        - {name: start, in: query, description: Leave the stage `stable`., schema: {type: boolean}}
+        - {name: force, in: query, description: 'Do not wait for agents, borders and clients.', schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rotation'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/authority:
+    put:
+      operationId: exchangeAuthorities
+      summary: Merge the state of a rotation. Only controllers may call it.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -747,12 +768,15 @@ components:
         token: {type: string, description: Required to join.}
         public_key: {type: string, description: ECDSA P-256 in PEM format.}
         store_public_key: {type: string, description: Required from a controller.}
+        saves_authorities: {type: boolean, description: The caller saves `trusted_authorities` as its ca.crt.}
     CertificateResponse:
       type: object
       required: [certificate]
       properties:
         certificate: {type: string}
         store_certificate: {type: string}
+        trusted_authorities: {type: string, description: Empty until the first rotation.}
+        trusted_store_authorities: {type: string}
         authority_files: {type: object, description: The CA files for a joining controller.}
         bootstrap: {type: boolean, description: The joining controller is a founding member.}
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
@@ -774,6 +798,15 @@ components:
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
         time_unix_ms: {type: integer}
         certificate_validity_ms: {type: integer, description: Zero if the controller issues none.}
+        trusted_authorities: {type: string, description: Empty until the first rotation.}
+        issuer_retiring: {type: boolean, description: The caller must renew its certificate.}
+    Rotation:
+      type: object
+      required: [stage, completed_rotations, waiting_for]
+      properties:
+        stage: {enum: [stable, trusting, migrating_peers, migrating_controllers]}
+        completed_rotations: {type: integer}
+        waiting_for: {type: array, items: {type: string}}
     ClientCertificateList:
       type: object
       required: [certificates]
@@ -788,6 +821,7 @@ components:
               role: {$ref: '#/components/schemas/Role'}
               name: {type: string}
               generation: {type: integer}
+              authority_number: {type: integer, description: The number of rotations before its issuer.}
               expiry_unix_ms: {type: integer}
     BackupSummary:
       type: object

@@ -56,6 +56,7 @@ void add_reload_command(CLI::App& app, const GlobalOptions& options);
 void add_troubleshooting_commands(CLI::App& app, const GlobalOptions& options);
 void add_install_commands(CLI::App& app, const GlobalOptions& options);
 void add_credential_commands(CLI::App& app, const GlobalOptions& options);
+void add_authority_command(CLI::App& app, const GlobalOptions& options);
 void add_recovery_commands(CLI::App& app, const GlobalOptions& options);
 void add_dev_commands(CLI::App& app, const GlobalOptions& options);
 void add_ui_command(CLI::App& app, const GlobalOptions& options);

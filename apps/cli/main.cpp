@@ -39,6 +39,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_troubleshooting_commands(app, options);
   add_install_commands(app, options);
   add_credential_commands(app, options);
+  add_authority_command(app, options);
   add_recovery_commands(app, options);
   add_dev_commands(app, options);
   add_ui_command(app, options);

@@ -19,16 +19,28 @@ Result<Administration> start_administration(EventLoop& loop, const TlsContext& t
 
   BLOCKNAT_ASSIGN_OR_RETURN(
       updater, CredentialUpdater::start(loop, credentials, endpoints, daemon.get_address()));
-  auto inventory = std::make_unique<api::ClientInventory>(loop, router, tls, controllers);
-  BLOCKNAT_ASSIGN_OR_RETURN(certificate_service, api::CertificateService::create(
-                                                     router, daemon.get_core(),
-                                                     {tls, controllers, options.authority_directory,
-                                                      validity, inventory.get()}));
+  Administration services{
+      .credential_updater = std::move(updater),
+      .client_inventory = std::make_unique<api::ClientInventory>(loop, router, tls, controllers)};
+  api::ClientInventory* inventory = services.client_inventory.get();
+  if (!options.authority_directory.empty()) {
+    BLOCKNAT_ASSIGN_OR_RETURN(authorities, AuthorityStore::load(options.authority_directory));
+    services.authorities = std::make_unique<AuthorityStore>(std::move(authorities));
+    services.rotation_service = std::make_unique<api::RotationService>(
+        loop, router, daemon.get_core(),
+        api::RotationService::Options{credentials, controllers, services.authorities.get(),
+                                      inventory});
+  }
+  services.certificate_service = std::make_unique<api::CertificateService>(
+      router, daemon.get_core(),
+      api::CertificateService::Options{tls, controllers, services.authorities.get(), validity,
+                                       inventory});
+  services.identity_service = std::make_unique<api::IdentityService>(
+      loop, router,
+      api::IdentityService::Options{credentials, controllers, validity,
+                                    services.authorities.get()});
   api::add_backup_routes(router, daemon.get_core(), daemon.get_store());
-  return Administration{
-      std::move(updater), std::move(inventory), std::move(certificate_service),
-      std::make_unique<api::IdentityService>(
-          loop, router, api::IdentityService::Options{credentials, controllers, validity})};
+  return services;
 }
 
 }  // namespace blocknat::controller

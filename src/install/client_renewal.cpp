@@ -14,6 +14,7 @@ Result<RenewalResult> renew_client_certificate(api::ApiClient& client,
   if (only_if_due) {
     BLOCKNAT_ASSIGN_OR_RETURN(list,
                               client.get("/v1/identities").and_then(decode_json<IdentityList>));
+    BLOCKNAT_RETURN_IF_ERROR(save_trusted_authorities(tls, list.trusted_authorities));
     if (!list.is_renewal_due(tls.get_identity().expiry_unix_ms)) {
       return RenewalResult{.expiry_unix_ms = tls.get_identity().expiry_unix_ms};
     }

@@ -13,8 +13,8 @@ struct RenewalResult {
   std::int64_t expiry_unix_ms = 0;
 };
 
-/// Renews the certificate in `credentials_directory`. With `only_if_due`, it does so only when less
-/// than half the validity of a new certificate remains.
+/// Renews the certificate in `credentials_directory`. With `only_if_due`, it does so only when
+/// IdentityList::is_renewal_due, but always updates the trusted CAs.
 Result<RenewalResult> renew_client_certificate(api::ApiClient& client,
                                                const std::filesystem::path& credentials_directory,
                                                bool only_if_due);

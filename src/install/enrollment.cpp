@@ -9,6 +9,7 @@
 #include "io/clock.h"
 #include "io/file.h"
 #include "io/http/http.h"
+#include "pki/authority_store.h"
 #include "pki/enrollment_messages.h"
 #include "pki/node_credentials.h"
 #include "state/resources/validation.h"
@@ -66,9 +67,12 @@ Result<CertificateAuthority> create_authority(const InstallLayout& layout,
 
 Status check_join(const InstallLayout& layout, const JoinToken& token, bool has_underlay) {
   const fs::path authority_path = layout.get_credentials_directory(token.role) / "ca.crt";
-  if (read_file(authority_path).value_or(token.authority_certificate) !=
-      token.authority_certificate) {
-    return make_error("{} belongs to another cluster", authority_path.native());
+  // During a rotation, one of the two has a second certificate.
+  const std::string trusted = read_file(authority_path).value_or(token.authority_certificate);
+  if (trusted.find(token.authority_certificate) == std::string::npos &&
+      token.authority_certificate.find(trusted) == std::string::npos) {
+    return make_error("{} belongs to another cluster or to a retired authority; delete it to join",
+                      authority_path.native());
   }
   const fs::path config_path = get_config_path(layout, token.role);
   const bool has_tunnel = token.role == Role::Agent || token.role == Role::Border;
@@ -118,9 +122,16 @@ Status save_controller_files(const InstallLayout& layout, const Key& store_key,
     BLOCKNAT_RETURN_IF_ERROR(ensure_directory(path.parent_path()));
     BLOCKNAT_RETURN_IF_ERROR(write_file_durably(path, response.authority_files[file], 0600));
   }
-  BLOCKNAT_RETURN_IF_ERROR(save_credentials(layout.get_store_credentials_directory(),
-                                            response.authority_files["store/ca.crt"], store_key,
-                                            response.store_certificate));
+  if (const auto state = response.authority_files.find(AuthorityStore::kStateFile);
+      state != response.authority_files.end()) {
+    BLOCKNAT_RETURN_IF_ERROR(
+        write_file_durably(layout.get_authority_directory() / state->first, state->second, 0600));
+  }
+  const std::string& trusted = response.trusted_store_authorities.empty()
+                                   ? response.authority_files["store/ca.crt"]
+                                   : response.trusted_store_authorities;
+  BLOCKNAT_RETURN_IF_ERROR(save_credentials(layout.get_store_credentials_directory(), trusted,
+                                            store_key, response.store_certificate));
   return response.bootstrap ? bootstrap_store(layout) : Status();
 }
 
@@ -168,12 +179,14 @@ Status join_cluster(const InstallLayout& layout, const std::string& token_text,
   const Key key = generate_key();
   const Key store_key = token.role == Role::Controller ? generate_key() : nullptr;
   const CertificateRequest request{token_text, encode_public_key(key),
-                                   store_key ? encode_public_key(store_key) : ""};
+                                   store_key ? encode_public_key(store_key) : "",
+                                   /*saves_authorities=*/true};
   BLOCKNAT_ASSIGN_OR_RETURN(response, request_certificates(token, request));
 
   const fs::path directory = layout.get_credentials_directory(token.role);
-  BLOCKNAT_RETURN_IF_ERROR(
-      save_credentials(directory, token.authority_certificate, key, response.certificate));
+  const std::string& trusted = response.trusted_authorities.empty() ? token.authority_certificate
+                                                                    : response.trusted_authorities;
+  BLOCKNAT_RETURN_IF_ERROR(save_credentials(directory, trusted, key, response.certificate));
   BLOCKNAT_RETURN_IF_ERROR(save_identities(directory, response.identities));
   if (store_key) {
     BLOCKNAT_RETURN_IF_ERROR(save_controller_files(layout, store_key, response));

@@ -1,8 +1,11 @@
 #include "pki/certificate_authority.h"
 
+#include <openssl/bn.h>
 #include <openssl/core_names.h>
 #include <openssl/hmac.h>
 #include <openssl/x509v3.h>
+
+#include <charconv>
 
 #include "io/entropy.h"
 #include "io/file.h"
@@ -24,10 +27,15 @@ Status add_subject_field(X509* certificate, const char* field, std::string_view 
   return {};
 }
 
-Result<Certificate> create_certificate(const std::string& name, const Key& key, Duration validity) {
+Result<Certificate> create_certificate(const std::string& name, const Key& key, Duration validity,
+                                       std::uint32_t authority_number = 0) {
   Certificate certificate(X509_new(), X509_free);
   X509_set_version(certificate.get(), X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), generate_nonce() | 1ULL << 62);
+  BIGNUM* serial = nullptr;
+  BN_hex2bn(&serial,
+            fmt::format("{:x}{:016x}", authority_number, generate_nonce() | 1ULL << 62).c_str());
+  BN_to_ASN1_INTEGER(serial, X509_get_serialNumber(certificate.get()));
+  BN_free(serial);
   // Valid since 1970, so that a node whose wall clock is behind still accepts it.
   ASN1_TIME_set(X509_getm_notBefore(certificate.get()), 0);
   X509_gmtime_adj(X509_getm_notAfter(certificate.get()), validity / 1s);
@@ -54,6 +62,17 @@ void sign_certificate(const Certificate& certificate, const Extensions& extensio
 
 }  // namespace
 
+std::uint32_t get_authority_number(const PeerIdentity& identity) {
+  constexpr std::size_t kRandomDigitCount = 16;
+  const std::string& serial = identity.serial;
+  std::uint32_t number = 0;
+  if (serial.size() > kRandomDigitCount) {
+    // The long random serial number of another issuer overflows, which leaves 0.
+    std::from_chars(serial.data(), serial.data() + serial.size() - kRandomDigitCount, number, 16);
+  }
+  return number;
+}
+
 Result<CertificateAuthority> CertificateAuthority::create(const std::string& name) {
   CertificateAuthority authority;
   authority.key_ = generate_key();
@@ -68,11 +87,20 @@ Result<CertificateAuthority> CertificateAuthority::create(const std::string& nam
 }
 
 Result<CertificateAuthority> CertificateAuthority::load(const std::filesystem::path& directory) {
-  BLOCKNAT_ASSIGN_OR_RETURN(key, load_private_key(directory / "ca.key"));
-  BLOCKNAT_ASSIGN_OR_RETURN(certificate, load_certificate(directory / "ca.crt"));
+  BLOCKNAT_ASSIGN_OR_RETURN(key_pem, read_file(directory / "ca.key"));
+  BLOCKNAT_ASSIGN_OR_RETURN(certificate_pem, read_file(directory / "ca.crt"));
+  Result<CertificateAuthority> authority = decode(certificate_pem, key_pem);
+  return authority ? authority
+                   : make_error("{}: {}", directory.native(), authority.error().message);
+}
+
+Result<CertificateAuthority> CertificateAuthority::decode(const std::string& certificate_pem,
+                                                          const std::string& key_pem) {
+  BLOCKNAT_ASSIGN_OR_RETURN(key, decode_private_key(key_pem));
+  BLOCKNAT_ASSIGN_OR_RETURN(certificate, decode_certificate(certificate_pem));
   if (EVP_PKEY_is_a(key.get(), "EC") != 1 ||
       X509_check_private_key(certificate.get(), key.get()) != 1) {
-    return make_error("ca.key is not the ECDSA key of ca.crt in {}", directory.native());
+    return make_error("ca.key is not the ECDSA key of ca.crt");
   }
   CertificateAuthority authority;
   authority.key_ = key;
@@ -88,7 +116,8 @@ Status CertificateAuthority::save(const std::filesystem::path& directory) const 
 
 Result<std::string> CertificateAuthority::issue_certificate(const CertificateSubject& subject,
                                                             const Key& key) const {
-  BLOCKNAT_ASSIGN_OR_RETURN(certificate, create_certificate(subject.name, key, subject.validity));
+  BLOCKNAT_ASSIGN_OR_RETURN(certificate, create_certificate(subject.name, key, subject.validity,
+                                                            subject.authority_number));
   BLOCKNAT_RETURN_IF_ERROR(add_subject_field(certificate.get(), "OU", to_string(subject.role)));
   if (subject.generation != 0) {
     BLOCKNAT_RETURN_IF_ERROR(add_subject_field(certificate.get(), "generationQualifier",

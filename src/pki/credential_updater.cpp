@@ -100,12 +100,19 @@ Status CredentialUpdater::handle_identities(const std::string& body) {
     send_request({.method = "POST", .target = "/v1/renew", .body = serialize_json(request)},
                  &CredentialUpdater::handle_certificates);
   }
-  return credentials_.merge_identities(list.identities);
+  BLOCKNAT_RETURN_IF_ERROR(credentials_.merge_identities(list.identities));
+  if (!credentials_.store_tls) {
+    BLOCKNAT_RETURN_IF_ERROR(save_trusted_authorities(credentials_.tls, list.trusted_authorities));
+  }
+  return {};
 }
 
 Status CredentialUpdater::handle_certificates(const std::string& body) {
   BLOCKNAT_ASSIGN_OR_RETURN(response, deserialize_json<CertificateResponse>(body));
   BLOCKNAT_RETURN_IF_ERROR(credentials_.save_certificates(response));
+  BLOCKNAT_RETURN_IF_ERROR(credentials_.reload_certificates());
+  // A rotation waits until a controller has seen the new certificate in use.
+  timer_.set_timeout(kControllerPollInterval);
   return reload_if_replaced();
 }
 

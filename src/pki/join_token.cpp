@@ -53,7 +53,9 @@ Result<JoinToken> decode_payload(std::string_view envelope) {
 }  // namespace
 
 std::string sign_join_token(JoinToken token, const CertificateAuthority& authority) {
-  token.authority_certificate = authority.get_certificate_pem();
+  if (token.authority_certificate.empty()) {
+    token.authority_certificate = authority.get_certificate_pem();
+  }
   std::string payload = serialize_json(token);
   // Whole base64 groups, because EVP_DecodeBlock does not remove padding.
   payload.append((3 - (kMacBytes + payload.size()) % 3) % 3, ' ');

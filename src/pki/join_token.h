@@ -24,7 +24,7 @@ struct JoinToken {
   /// Issued by `cluster init`, for a founding controller.
   bool bootstrap = false;
   std::vector<ControllerAddress> controllers;
-  /// Set by sign_join_token.
+  /// The CA certificates to trust. If empty, sign_join_token sets it to the signer's.
   std::string authority_certificate;
 };
 

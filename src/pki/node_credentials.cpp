@@ -42,6 +42,17 @@ Status save_identities(const std::filesystem::path& credentials_directory,
                             serialize_json(IdentityList{.identities = std::move(records)}));
 }
 
+Result<bool> save_trusted_authorities(const TlsContext& tls, const std::string& bundle) {
+  const std::filesystem::path path = tls.get_directory() / "ca.crt";
+  if (bundle.empty() || read_file(path).value_or("") == bundle) {
+    return false;
+  }
+  BLOCKNAT_RETURN_IF_ERROR(decode_certificate(bundle));
+  BLOCKNAT_RETURN_IF_ERROR(write_file_durably(path, bundle));
+  BLOCKNAT_RETURN_IF_ERROR(tls.reload());
+  return true;
+}
+
 Status NodeCredentials::load_identities() const {
   const std::filesystem::path path = tls.get_directory() / kIdentitiesFileName;
   if (::access(path.c_str(), F_OK) != 0) {
@@ -73,13 +84,17 @@ Result<CertificateRequest> NodeCredentials::build_renewal_request() const {
   BLOCKNAT_ASSIGN_OR_RETURN(public_key, read_public_key(tls));
   BLOCKNAT_ASSIGN_OR_RETURN(store_public_key,
                             store_tls ? read_public_key(*store_tls) : std::string());
-  return CertificateRequest{.public_key = public_key, .store_public_key = store_public_key};
+  return CertificateRequest{
+      .public_key = public_key, .store_public_key = store_public_key, .saves_authorities = true};
 }
 
 Status NodeCredentials::save_certificates(const CertificateResponse& response) const {
   // The store's goes first, because the other one's expiry triggers the next attempt.
   if (store_tls) {
     BLOCKNAT_RETURN_IF_ERROR(save_certificate(*store_tls, response.store_certificate));
+  } else {
+    // A controller's trust follows its own AuthorityState instead.
+    BLOCKNAT_RETURN_IF_ERROR(save_trusted_authorities(tls, response.trusted_authorities));
   }
   return save_certificate(tls, response.certificate);
 }

@@ -15,6 +15,10 @@ struct CertificateResponse;
 [[nodiscard]] Status save_identities(const std::filesystem::path& credentials_directory,
                                      std::vector<IdentityRecord> records);
 
+/// Replaces the ca.crt of `tls` with `bundle`, and reloads `tls`. Returns whether that changed the
+/// file. An empty `bundle` changes nothing.
+Result<bool> save_trusted_authorities(const TlsContext& tls, const std::string& bundle);
+
 /// A node's credentials, in memory and on disk. Copies share state.
 struct NodeCredentials {
   TlsContext tls;

@@ -52,10 +52,20 @@ Result<Key> load_private_key(const std::filesystem::path& path) {
 }
 
 Status save_private_key(const Key& key, const std::filesystem::path& path) {
-  const std::string pem = encode_pem([&](BIO* output) {
+  return write_file_durably(path, encode_private_key(key), 0600);
+}
+
+std::string encode_private_key(const Key& key) {
+  return encode_pem([&](BIO* output) {
     return PEM_write_bio_PrivateKey(output, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
-  return write_file_durably(path, pem, 0600);
+}
+
+Result<Key> decode_private_key(const std::string& pem) {
+  if (Key key = decode_pem(pem, PEM_read_bio_PrivateKey, EVP_PKEY_free)) {
+    return key;
+  }
+  return make_error("expected a private key in PEM format");
 }
 
 std::string encode_public_key(const Key& key) {
@@ -74,6 +84,13 @@ Result<Key> decode_public_key(const std::string& pem) {
 
 Result<Certificate> load_certificate(const std::filesystem::path& path) {
   return load_pem(path, PEM_read_bio_X509, X509_free);
+}
+
+Result<Certificate> decode_certificate(const std::string& pem) {
+  if (Certificate certificate = decode_pem(pem, PEM_read_bio_X509, X509_free)) {
+    return certificate;
+  }
+  return make_error("expected a certificate in PEM format");
 }
 
 std::string encode_certificate(const Certificate& certificate) {

@@ -5,7 +5,6 @@
 #include "api/administration/identity_service.h"
 #include "api/timestamp.h"
 #include "io/clock.h"
-#include "io/file.h"
 #include "pki/enrollment_messages.h"
 #include "pki/join_token.h"
 
@@ -23,24 +22,17 @@ std::string sign_public_key(const CertificateAuthority& authority,
 
 }  // namespace
 
-Result<std::unique_ptr<CertificateService>> CertificateService::create(
-    Router& router, const controller::ControlPlane& control_plane, Options options) {
-  std::unique_ptr<CertificateService> service(
-      new CertificateService(control_plane, std::move(options)));
-  if (const auto& directory = service->options_.authority_directory; !directory.empty()) {
-    BLOCKNAT_ASSIGN_OR_RETURN(cluster_authority, CertificateAuthority::load(directory / "cluster"));
-    BLOCKNAT_ASSIGN_OR_RETURN(store_authority, CertificateAuthority::load(directory / "store"));
-    service->cluster_authority_ = cluster_authority;
-    service->store_authority_ = store_authority;
-  }
+CertificateService::CertificateService(Router& router,
+                                       const controller::ControlPlane& control_plane,
+                                       Options options)
+    : control_plane_(control_plane), options_(std::move(options)) {
   router.add_route("POST", "/v1/tokens", Access::Authenticated,
-                   std::bind_front(&CertificateService::create_token, service.get()),
+                   std::bind_front(&CertificateService::create_token, this),
                    {"role", "name", "validity"});
   router.add_route("POST", "/v1/join", Access::Public,
-                   std::bind_front(&CertificateService::join_node, service.get()));
+                   std::bind_front(&CertificateService::join_node, this));
   router.add_route("POST", "/v1/renew", Access::Authenticated,
-                   std::bind_front(&CertificateService::renew_certificates, service.get()));
-  return service;
+                   std::bind_front(&CertificateService::renew_certificates, this));
 }
 
 void CertificateService::create_token(const Request& request, const Responder& respond) const {
@@ -60,11 +52,12 @@ void CertificateService::create_token(const Request& request, const Responder& r
       .name = identity.name,
       .generation =
           options_.tls.get_registry()->get_record(identity.role, identity.name).generation,
-      .expiry_unix_ms = get_unix_milliseconds() + to_milliseconds(validity)};
+      .expiry_unix_ms = get_unix_milliseconds() + to_milliseconds(validity),
+      .authority_certificate = get_authorities().get_state().get_cluster_bundle()};
   for (const auto& [name, address] : options_.controllers) {
     token.controllers.push_back({name, get_controller_address(name)});
   }
-  respond(make_json_response({{"token", sign_join_token(token, get_cluster_authority())},
+  respond(make_json_response({{"token", sign_join_token(token, get_token_authority())},
                               {"expires", format_timestamp(token.expiry_unix_ms)}}));
   spdlog::info("actor={} created a join token for {} {}", request.peer->name, to_string(token.role),
                token.name);
@@ -73,7 +66,7 @@ void CertificateService::create_token(const Request& request, const Responder& r
 void CertificateService::join_node(const Request& request, const Responder& respond) const {
   const auto body = require_valid("body", deserialize_json<CertificateRequest>(request.body));
   const Result<JoinToken> token =
-      verify_join_token(body.token, get_cluster_authority(), get_unix_milliseconds());
+      verify_join_token(body.token, get_token_authority(), get_unix_milliseconds());
   if (!token) {
     throw ApiError(ErrorCode::Unauthenticated, "{}", token.error().message);
   }
@@ -88,10 +81,7 @@ void CertificateService::join_node(const Request& request, const Responder& resp
   if (token->role == Role::Controller) {
     response.bootstrap =
         token->bootstrap && control_plane_.get_cluster_status().committed_revision.sequence == 0;
-    for (const char* file : kAuthorityFiles) {
-      response.authority_files[file] =
-          require_valid(file, read_file(options_.authority_directory / file));
-    }
+    response.authority_files = get_authorities().export_files();
   }
   respond({.body = serialize_json(response)});
 }
@@ -104,32 +94,50 @@ void CertificateService::renew_certificates(const Request& request,
 
 CertificateResponse CertificateService::issue_certificates(
     const PeerIdentity& identity, const CertificateRequest& request) const {
-  const CertificateAuthority& authority = get_cluster_authority();
+  const AuthorityState& state = get_authorities().get_state();
+  const std::uint32_t number = request.saves_authorities
+                                   ? state.get_issuer_number(identity.role)
+                                   : state.get_issuer_number(Role::Controller);
+  const AuthorityStore::Issuers& issuers = get_authorities().get_issuers(number);
   CertificateSubject subject{.role = identity.role,
                              .name = identity.name,
                              .validity = options_.certificate_validity,
-                             .generation = identity.generation};
+                             .generation = identity.generation,
+                             .authority_number = number};
   CertificateResponse response;
+  if (state.step != 0) {
+    response.trusted_authorities = state.get_cluster_bundle();
+    response.trusted_store_authorities =
+        identity.role == Role::Controller ? state.get_store_bundle() : "";
+  }
   if (identity.role == Role::Controller) {
     subject.addresses = {get_controller_address(identity.name)};
     response.store_certificate =
-        sign_public_key(*store_authority_, subject, "store_public_key", request.store_public_key);
+        sign_public_key(issuers.store, subject, "store_public_key", request.store_public_key);
   }
-  response.certificate = sign_public_key(authority, subject, "public_key", request.public_key);
-  options_.inventory->record_certificate(
-      {identity.role, identity.name, identity.generation,
-       get_unix_milliseconds() + to_milliseconds(subject.validity)});
+  response.certificate =
+      sign_public_key(issuers.cluster, subject, "public_key", request.public_key);
+  // A daemon's certificate is recorded when it is used, which proves that it was saved.
+  if (!is_daemon_role(identity.role)) {
+    options_.inventory->record_certificate(
+        {identity.role, identity.name, identity.generation, number,
+         get_unix_milliseconds() + to_milliseconds(subject.validity)});
+  }
   spdlog::info("issued a certificate to {} {}", to_string(identity.role), identity.name);
   return response;
 }
 
-const CertificateAuthority& CertificateService::get_cluster_authority() const {
-  if (!cluster_authority_) {
+const AuthorityStore& CertificateService::get_authorities() const {
+  if (options_.authorities == nullptr) {
     throw ApiError(ErrorCode::Conflict,
                    "controller {} issues no certificates: it was started without --authority",
                    options_.tls.get_identity().name);
   }
-  return *cluster_authority_;
+  return *options_.authorities;
+}
+
+const CertificateAuthority& CertificateService::get_token_authority() const {
+  return get_authorities().get_issuers(get_authorities().get_state().get_number()).cluster;
 }
 
 Ipv4Address CertificateService::get_controller_address(const std::string& name) const {

@@ -6,6 +6,7 @@
 #include "api/administration/client_inventory.h"
 #include "api/router.h"
 #include "controller/interface/control_plane.h"
+#include "pki/authority_store.h"
 #include "pki/certificate_authority.h"
 
 namespace blocknat {
@@ -21,32 +22,28 @@ class CertificateService {
   struct Options {
     TlsContext tls;
     std::map<std::string, Ipv4Address> controllers;
-    /// Holds "cluster" and "store". If empty, every request is refused.
-    std::filesystem::path authority_directory;
+    /// If null, every request is refused.
+    const AuthorityStore* authorities = nullptr;
     Duration certificate_validity{};
     /// Learns of each certificate that is issued.
     ClientInventory* inventory = nullptr;
   };
 
-  static Result<std::unique_ptr<CertificateService>> create(
-      Router& router, const controller::ControlPlane& control_plane, Options options);
+  CertificateService(Router& router, const controller::ControlPlane& control_plane,
+                     Options options);
 
  private:
-  CertificateService(const controller::ControlPlane& control_plane, Options options)
-      : control_plane_(control_plane), options_(std::move(options)) {}
-
   void create_token(const Request& request, const Responder& respond) const;
   void join_node(const Request& request, const Responder& respond) const;
   void renew_certificates(const Request& request, const Responder& respond) const;
   CertificateResponse issue_certificates(const PeerIdentity& identity,
                                          const CertificateRequest& request) const;
-  const CertificateAuthority& get_cluster_authority() const;
+  const AuthorityStore& get_authorities() const;
+  const CertificateAuthority& get_token_authority() const;
   Ipv4Address get_controller_address(const std::string& name) const;
 
   const controller::ControlPlane& control_plane_;
   Options options_;
-  std::optional<CertificateAuthority> cluster_authority_;
-  std::optional<CertificateAuthority> store_authority_;
 };
 
 }  // namespace blocknat::api

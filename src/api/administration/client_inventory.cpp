@@ -6,15 +6,13 @@
 #include <set>
 
 #include "api/administration/identity_service.h"
-#include "base/default_ports.h"
 #include "io/clock.h"
 #include "io/file.h"
+#include "pki/certificate_authority.h"
 #include "pki/json_codec.h"
 #include "state/resources/validation.h"
 
 namespace blocknat::api {
-
-BOOST_DESCRIBE_STRUCT(ClientCertificate, (), (role, name, generation, expiry_unix_ms))
 
 namespace {
 
@@ -28,7 +26,7 @@ BOOST_DESCRIBE_STRUCT(ClientCertificateList, (), (format_version, certificates))
 constexpr Duration kFirstPollDelay = 2s;
 constexpr Duration kPollInterval = 1min;
 constexpr Duration kPollTimeout = 10s;
-constexpr Duration kSaveDelay = 1s;
+constexpr Duration kSaveDelay = 2s;
 /// An expired certificate keeps its alert for this long.
 constexpr Duration kExpiredRetention = 30 * 24h;
 constexpr std::size_t kMaxCertificateCount = 200'000;
@@ -38,6 +36,7 @@ constexpr std::size_t kMaxCertificateCount = 200'000;
 ClientInventory::ClientInventory(EventLoop& loop, Router& router, TlsContext tls,
                                  const std::map<std::string, Ipv4Address>& controllers)
     : tls_(std::move(tls)),
+      peers_(loop, tls_, controllers),
       poll_timer_(loop, [this] { poll_peers(); }),
       save_timer_(loop, [this] { save_certificates(); }),
       file_writer_(loop) {
@@ -46,38 +45,31 @@ ClientInventory::ClientInventory(EventLoop& loop, Router& router, TlsContext tls
       spdlog::warn("{} is ignored: {}", get_file_path().native(), status.error().message);
     }
   }
-  const std::string& own_name = tls_.get_identity().name;
-  for (const auto& [name, address] : controllers) {
-    if (name != own_name) {
-      peer_clients_.push_back(HttpClient::create(loop, {.server = {address, kApiPort},
-                                                        .tls = tls_,
-                                                        .source_address = controllers.at(own_name),
-                                                        .server_role = Role::Controller}));
-    }
-  }
   poll_timer_.set_timeout(kFirstPollDelay);
   router.set_peer_observer([this](const PeerIdentity& peer) {
-    record_certificate({peer.role, peer.name, peer.generation, peer.expiry_unix_ms});
+    record_certificate(
+        {peer.role, peer.name, peer.generation, get_authority_number(peer), peer.expiry_unix_ms});
   });
-  router.add_route("GET", "/v1/certificates", Access::Authenticated,
-                   [this](Request& request, const Responder& respond) {
-                     if (request.peer->role != Role::Controller) {
-                       check_access(request.peer, Access::Viewer, "list certificates");
-                     }
-                     respond({.body = serialize_json(
-                                  ClientCertificateList{.certificates = list_certificates()})});
-                   });
+  router.add_route(
+      "GET", "/v1/certificates", Access::Authenticated,
+      [this](Request& request, const Responder& respond) {
+        const bool is_peer = request.peer->role == Role::Controller;
+        check_access(request.peer, is_peer ? Access::Authenticated : Access::Viewer,
+                     "list certificates");
+        respond({.body = serialize_json(ClientCertificateList{
+                     .certificates = is_peer ? list_certificates() : list_user_certificates()})});
+      });
 }
 
 void ClientInventory::record_certificate(const ClientCertificate& certificate) {
   const std::pair key(certificate.role, certificate.name);
-  if (is_daemon_role(certificate.role) || !is_valid_name(certificate.name) ||
+  if (certificate.role == Role::Controller || !is_valid_name(certificate.name) ||
       (certificates_.size() >= kMaxCertificateCount && !certificates_.contains(key))) {
     return;
   }
   ClientCertificate& newest = certificates_[key];
-  if (std::tie(certificate.generation, certificate.expiry_unix_ms) >
-      std::tie(newest.generation, newest.expiry_unix_ms)) {
+  if (std::tie(certificate.generation, certificate.authority_number, certificate.expiry_unix_ms) >
+      std::tie(newest.generation, newest.authority_number, newest.expiry_unix_ms)) {
     newest = certificate;
     if (!std::exchange(is_save_scheduled_, true)) {
       save_timer_.set_timeout(kSaveDelay);
@@ -87,7 +79,7 @@ void ClientInventory::record_certificate(const ClientCertificate& certificate) {
 
 void ClientInventory::collect_metrics(MetricsWriter& writer) const {
   std::set<Role> exported_roles;
-  for (const ClientCertificate& certificate : list_certificates()) {
+  for (const ClientCertificate& certificate : list_user_certificates()) {
     if (exported_roles.insert(certificate.role).second) {
       add_expiry_metric(certificate.role, certificate.name, certificate.expiry_unix_ms, writer);
     }
@@ -109,6 +101,13 @@ std::vector<ClientCertificate> ClientInventory::list_certificates() const {
   return certificates;
 }
 
+std::vector<ClientCertificate> ClientInventory::list_user_certificates() const {
+  std::vector<ClientCertificate> certificates = list_certificates();
+  std::erase_if(certificates,
+                [](const auto& certificate) { return is_daemon_role(certificate.role); });
+  return certificates;
+}
+
 Status ClientInventory::merge_certificates(std::string_view encoded_list) {
   BLOCKNAT_ASSIGN_OR_RETURN(list, deserialize_json<ClientCertificateList>(encoded_list));
   if (list.format_version != ClientCertificateList().format_version) {
@@ -122,15 +121,13 @@ Status ClientInventory::merge_certificates(std::string_view encoded_list) {
 
 void ClientInventory::poll_peers() {
   poll_timer_.set_timeout(kPollInterval);
-  for (const auto& client : peer_clients_) {
-    client->send({.target = "/v1/certificates", .headers = {{"connection", "close"}}}, kPollTimeout,
-                 [this](Result<HttpResponse> response) {
-                   // Other alerts report a peer that is down, and release 0.1.0 has no such route.
-                   if (response && response->status == 200) {
-                     std::ignore = merge_certificates(response->body);
-                   }
-                 });
-  }
+  // Other alerts report a peer that is down, and release 0.1.0 has no such route.
+  peers_.send_to_peers({.target = "/v1/certificates"}, kPollTimeout,
+                       [this](const PeerBodies& bodies) {
+                         for (const auto& [name, body] : bodies) {
+                           std::ignore = merge_certificates(body);
+                         }
+                       });
 }
 
 void ClientInventory::save_certificates() {

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/default_ports.h"
 #include "io/clock.h"
 #include "pki/enrollment_messages.h"
 #include "state/resources/validation.h"
@@ -41,23 +40,12 @@ std::vector<IdentityRecord> list_visible_identities(const IdentityRegistry& regi
 }
 
 IdentityService::IdentityService(EventLoop& loop, Router& router, Options options)
-    : options_(std::move(options)) {
-  const TlsContext& tls = options_.credentials.tls;
-  observe_certificate(tls.get_identity());
-  const std::string& own_name = tls.get_identity().name;
-  for (const auto& [name, address] : options_.controllers) {
-    if (name != own_name) {
-      peer_clients_[name] =
-          HttpClient::create(loop, {.server = {address, kApiPort},
-                                    .tls = tls,
-                                    .source_address = options_.controllers.at(own_name),
-                                    .server_role = Role::Controller});
-    }
-  }
+    : options_(std::move(options)), peers_(loop, options_.credentials.tls, options_.controllers) {
+  observe_certificate(options_.credentials.tls.get_identity());
   router.add_route("GET", "/v1/identities", Access::Authenticated,
                    [this](Request& request, const Responder& respond) {
                      observe_certificate(*request.peer);
-                     respond(list_identities(request.peer->role));
+                     respond(list_identities(*request.peer));
                    });
   router.add_route("PUT", "/v1/identities", Access::Authenticated,
                    [this](Request& request, const Responder& respond) {
@@ -67,7 +55,7 @@ IdentityService::IdentityService(EventLoop& loop, Router& router, Options option
                      if (const Status status = merge_identities(request.body); !status) {
                        throw ApiError(ErrorCode::Invalid, "{}", status.error().message);
                      }
-                     respond(list_identities());
+                     respond(list_identities(*request.peer));
                    });
   router.add_route("POST", "/v1/revoke", Access::Admin,
                    std::bind_front(&IdentityService::revoke_identity, this), {"role", "name"});
@@ -94,12 +82,17 @@ void IdentityService::observe_certificate(const PeerIdentity& identity) {
   }
 }
 
-HttpResponse IdentityService::list_identities(Role reader_role) const {
-  return {.body = serialize_json(IdentityList{
-              .identities =
-                  list_visible_identities(*options_.credentials.tls.get_registry(), reader_role),
-              .time_unix_ms = get_unix_milliseconds(),
-              .certificate_validity_ms = to_milliseconds(options_.certificate_validity)})};
+HttpResponse IdentityService::list_identities(const PeerIdentity& reader) const {
+  IdentityList list{
+      .identities = list_visible_identities(*options_.credentials.tls.get_registry(), reader.role),
+      .time_unix_ms = get_unix_milliseconds(),
+      .certificate_validity_ms = to_milliseconds(options_.certificate_validity)};
+  if (options_.authorities != nullptr && options_.authorities->get_state().step != 0) {
+    const AuthorityState& state = options_.authorities->get_state();
+    list.trusted_authorities = state.get_cluster_bundle();
+    list.issuer_retiring = get_authority_number(reader) < state.get_issuer_number(reader.role);
+  }
+  return {.body = serialize_json(list)};
 }
 
 Status IdentityService::merge_identities(const std::string& body) const {
@@ -193,30 +186,18 @@ void IdentityService::publish_record(const IdentityRecord& record, const Respond
 }
 
 void IdentityService::exchange_with_peers(const ExchangeCallback& on_complete) {
-  struct Exchange {
-    std::size_t pending_count;
-    std::set<std::string> reached_names;
-  };
-  const auto exchange = std::make_shared<Exchange>(
-      Exchange{peer_clients_.size(), {options_.credentials.tls.get_identity().name}});
-  if (peer_clients_.empty()) {
-    on_complete(exchange->reached_names);
-  }
-  for (const auto& [peer_name, client] : peer_clients_) {
-    client->send({.method = "PUT",
-                  .target = "/v1/identities",
-                  .headers = {{"connection", "close"}},
-                  .body = list_identities().body},
-                 kExchangeTimeout,
-                 [this, exchange, on_complete, name = peer_name](Result<HttpResponse> response) {
-                   if (response && response->status == 200 && merge_identities(response->body)) {
-                     exchange->reached_names.insert(name);
-                   }
-                   if (--exchange->pending_count == 0) {
-                     on_complete(exchange->reached_names);
-                   }
-                 });
-  }
+  const PeerIdentity& own_identity = options_.credentials.tls.get_identity();
+  peers_.send_to_peers(
+      {.method = "PUT", .target = "/v1/identities", .body = list_identities(own_identity).body},
+      kExchangeTimeout, [=, this](const PeerBodies& bodies) {
+        std::set<std::string> reached_names{own_identity.name};
+        for (const auto& [name, body] : bodies) {
+          if (merge_identities(body)) {
+            reached_names.insert(name);
+          }
+        }
+        on_complete(reached_names);
+      });
 }
 
 }  // namespace blocknat::api

@@ -4,8 +4,10 @@
 #include <map>
 #include <set>
 
+#include "api/administration/peer_clients.h"
 #include "api/router.h"
 #include "io/daemon/metrics.h"
+#include "pki/authority_store.h"
 #include "pki/node_credentials.h"
 
 namespace blocknat::api {
@@ -30,6 +32,7 @@ class IdentityService {
     std::map<std::string, Ipv4Address> controllers;
     /// Zero if this controller issues no certificates.
     Duration certificate_validity{};
+    const AuthorityStore* authorities = nullptr;
   };
 
   IdentityService(EventLoop& loop, Router& router, Options options);
@@ -49,7 +52,7 @@ class IdentityService {
   };
 
   void observe_certificate(const PeerIdentity& identity);
-  HttpResponse list_identities(Role reader_role = Role::Controller) const;
+  HttpResponse list_identities(const PeerIdentity& reader) const;
   Status merge_identities(const std::string& body) const;
   void revoke_identity(const Request& request, const Responder& respond);
   void replace_controller(const Request& request, const Responder& respond);
@@ -61,7 +64,7 @@ class IdentityService {
   Options options_;
   /// For each daemon role, the certificate that expires first among those that polled lately.
   std::map<Role, Observation> earliest_expiries_;
-  std::map<std::string, std::unique_ptr<HttpClient>> peer_clients_;
+  PeerClients peers_;
 };
 
 }  // namespace blocknat::api

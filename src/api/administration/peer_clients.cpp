@@ -1,0 +1,44 @@
+#include "api/administration/peer_clients.h"
+
+#include "base/default_ports.h"
+
+namespace blocknat::api {
+
+PeerClients::PeerClients(EventLoop& loop, const TlsContext& tls,
+                         const std::map<std::string, Ipv4Address>& controllers) {
+  const std::string& own_name = tls.get_identity().name;
+  for (const auto& [name, address] : controllers) {
+    if (name != own_name) {
+      clients_[name] = HttpClient::create(loop, {.server = {address, kApiPort},
+                                                 .tls = tls,
+                                                 .source_address = controllers.at(own_name),
+                                                 .server_role = Role::Controller});
+    }
+  }
+}
+
+void PeerClients::send_to_peers(HttpRequest request, Duration timeout,
+                                const std::function<void(const PeerBodies&)>& on_complete) {
+  struct Exchange {
+    std::size_t pending_count;
+    PeerBodies bodies;
+  };
+  if (clients_.empty()) {
+    on_complete({});
+  }
+  const auto exchange = std::make_shared<Exchange>(Exchange{clients_.size()});
+  request.headers["connection"] = "close";
+  for (const auto& [peer_name, client] : clients_) {
+    client->send(request, timeout,
+                 [exchange, on_complete, name = peer_name](Result<HttpResponse> response) {
+                   if (response && response->status == 200) {
+                     exchange->bodies[name] = std::move(response->body);
+                   }
+                   if (--exchange->pending_count == 0) {
+                     on_complete(exchange->bodies);
+                   }
+                 });
+  }
+}
+
+}  // namespace blocknat::api
