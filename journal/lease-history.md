@@ -47,3 +47,18 @@ every earlier deletion. A lookup now reads backward to the grant and lists each 
 time. A floor's lease can last for months, so the search stops after 64 MiB and then says where it stopped.
 Carrying the departures in each segment's snapshot would avoid that limit, but adds unbounded state to every
 long lease; it was not built.
+
+## Ninety days
+
+With 3,000 hosts, 60,000 VMs and 501,000 leases at 16,000 changes a second, a full segment took 46.5 MB for
+2.27 million changes: 20.5 bytes each, the snapshot included. Zstandard at its default level on closed segments
+gives 16.0 MB, or 7.1 bytes. A columnar layout was not built: we estimate a floor of about 5 bytes for the block and its
+holder. Deleting by age was rejected, because one wrong clock would erase the history; the limit stays a size,
+and an alert projects how many days it holds.
+
+## Old values and rollback
+
+Writing the previous version into each log record would double the size of a large apply. The previous version
+of a change is always in its segment's snapshot or an earlier record, so `changes` reads the segment a second
+time instead, and this also works on the history of 0.1.0. A rollback compares contents, not generations:
+otherwise undoing the second of two changes would make the first impossible to undo.

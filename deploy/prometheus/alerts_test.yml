@@ -97,3 +97,18 @@ tests:
     promql_expr_test:
       - {expr: *all_alerts, eval_time: 2m, exp_samples: []}
       - {expr: *all_alerts, eval_time: 8m, exp_samples: [{labels: '{alertname="BlocknatInboundFlood"}', value: 1}]}
+
+  - name: a history that would fill its capacity within 90 days alerts
+    interval: 5m
+    input_series:
+      - {series: 'blocknat_history_start_timestamp_seconds{instance="short"}', values: -864000+0x100}
+      - {series: 'blocknat_history_bytes{instance="short"}', values: 200+0x100}
+      - {series: 'blocknat_history_capacity_bytes{instance="short"}', values: 1000+0x100}
+      - {series: 'blocknat_history_start_timestamp_seconds{instance="long"}', values: -864000+0x100}
+      - {series: 'blocknat_history_bytes{instance="long"}', values: 100+0x100}
+      - {series: 'blocknat_history_capacity_bytes{instance="long"}', values: 1000+0x100}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="BlocknatLeaseHistoryShort", alertstate="firing"})
+        eval_time: 7h
+        exp_samples:
+          - {labels: '{instance="short"}', value: 1}

@@ -26,7 +26,8 @@ BOOST_DESCRIBE_STRUCT(ClientCertificateList, (), (format_version, certificates))
 constexpr Duration kFirstPollDelay = 2s;
 constexpr Duration kPollInterval = 1min;
 constexpr Duration kPollTimeout = 10s;
-constexpr Duration kSaveDelay = 2s;
+constexpr Duration kSaveDelay = 50ms;
+constexpr Duration kSaveIntervalPerCertificate = 1ms;
 /// An expired certificate keeps its alert for this long.
 constexpr Duration kExpiredRetention = 30 * 24h;
 constexpr std::size_t kMaxCertificateCount = 200'000;
@@ -131,6 +132,12 @@ void ClientInventory::poll_peers() {
 }
 
 void ClientInventory::save_certificates() {
+  // After a write, changes are collected for a while: thousands of agents may start at once.
+  if (get_monotonic_time() < next_save_time_ || file_writer_.get_pending_count() != 0) {
+    save_timer_.set_timeout(kSaveDelay);
+    return;
+  }
+  next_save_time_ = get_monotonic_time() + kSaveIntervalPerCertificate * certificates_.size();
   is_save_scheduled_ = false;
   file_writer_.submit_job(
       [path = get_file_path(), list = ClientCertificateList{.certificates = list_certificates()}] {

@@ -47,6 +47,7 @@ class ClientInventory {
   PeerClients peers_;
   std::map<std::pair<Role, std::string>, ClientCertificate> certificates_;
   bool is_save_scheduled_ = false;
+  MonotonicTime next_save_time_;
   Timer poll_timer_;
   Timer save_timer_;
   WorkerThread file_writer_;

@@ -29,7 +29,9 @@ def test_rotation_keeps_flows_and_locks_out_the_old_certificates(create_cluster,
             return cluster.get_metric(name, "blocknat_store_member_voting")
 
     # A daemon polls eight times in the remaining validity of its certificate, but at least every 5 minutes.
-    cluster = create_cluster().start("--controller-argument=--certificate-validity=100s")
+    cluster = create_cluster()
+    cluster.start("--controller-argument=--certificate-validity=100s",
+                  f"--controller-argument=--authority={cluster.directory}/dev-cluster/authorities")
     for directory in cluster.directory.glob("dev-cluster/credentials/host-*"):
         cluster.run_cli("--credentials", directory, "certificate", "renew")
     restart_nodes("host")
@@ -82,6 +84,7 @@ def test_rotation_waits_for_controllers_and_idle_clients_and_survives_a_replacem
     replacement.join(admin.get_json("controller", "replace", "controller-1", "--address", replacement.address)["token"])
     for machine in replacement, admin, deployed.controllers[2]:
         restart_controller(machine)
+    active_user.run_cli("get", "vms")
     admin.run_cli("authority", "rotate", expected_error="viewer alice\n")
     wait_until(lambda: "stable" in admin.run_cli("authority", "rotate", "--force", expected_error="is waiting for"))
 

@@ -104,7 +104,6 @@ def test_page_names_inactive_addresses_and_stays_usable_with_a_large_gateway(clu
     assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 8
     assert browser.execute_script("return [...document.querySelectorAll('html, section, .scrollable')]"
                                   ".every((element) => element.scrollWidth <= element.clientWidth)")
-    browser.save_screenshot("/tmp/op/page.png")  # TMP
     assert browser.get_log("browser") == []
 
 
