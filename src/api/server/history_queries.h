@@ -14,7 +14,7 @@ class HistoryQueries {
 
   /// Flushes the history, runs `search(directory, is_current)` on the worker, and passes its result
   /// to `handle_result` on the loop's thread. May throw ApiError.
-  void start_query(const auto& search, auto handle_result) {
+  void start_query(const auto& search, const auto& handle_result) {
     if (query_count_ == kMaxConcurrentQueries) {
       throw ApiError(ErrorCode::TooManyRequests, "{} history queries are in progress; retry later",
                      query_count_);
@@ -24,7 +24,7 @@ class HistoryQueries {
     recorder_.flush_state(context_.control_plane.get_state(), [=, this](bool is_current) {
       worker_.submit_job(
           std::bind_front(search, recorder_.get_directory(), is_current && has_leader),
-          [=, this](const auto& result) mutable {
+          [=, this](const auto& result) {
             --query_count_;
             handle_result(result);
           });
