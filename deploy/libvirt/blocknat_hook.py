@@ -1,137 +1,392 @@
 #!/usr/bin/python3
-"""libvirt QEMU hook that declares guests to blocknat while they run on this host.
+"""libvirt hook that declares this host's guests to blocknat while they run. See docs/vm-attachment.md.
 
-libvirt waits for its hooks and must not be called from them, so the hook starts a background process and returns.
-That process compares the guest's current state with its declaration, and retries while the control plane is down.
-See docs/vm-attachment.md.
+libvirt gives out vnetN names in the order of creation, so the hook adds an alternative name to each guest's device,
+derived from the guest's UUID, and declares that name. libvirt waits for its hooks, must not be called from them, and
+runs none for a hot-plugged NIC. Each call therefore starts a background process, which replaces the previous one and
+keeps all of the host's declarations equal to its running guests.
 """
 
 import configparser
+import contextlib
+import dataclasses
 import fcntl
+import hashlib
 import json
 import os
 import pathlib
+import select
 import socket
 import subprocess
 import sys
 import syslog
 import time
 import urllib.parse
+from collections.abc import Iterator
+from typing import Any
 from xml.etree import ElementTree
 
 CONFIG_PATH = os.environ.get("BLOCKNAT_HOOK_CONFIG", "/etc/blocknat/libvirt-hook.conf")
 METADATA_PATH = "metadata/{urn:blocknat:libvirt:1}nat"
+LABEL_PREFIX = "bn-"
+DEFAULT_NEXT_HOP = "169.254.1.1"
+MAX_NAME_LENGTH = 63
+RTMGRP_LINK = 1
+# In these states the guest may run on another host, so its declaration is neither created nor deleted.
+TRANSITIONAL_STATES = ("paused (starting up)", "paused (migrating)")
+DEPARTED_STATES = ("paused (post-copy)", "shut off")
 POLL_INTERVAL_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 10
-RETRY_TIMEOUT_SECONDS = 24 * 3600
+MAX_SCAN_INTERVAL_SECONDS = 60
+VERIFICATION_INTERVAL_SECONDS = 600
+RENEWAL_INTERVAL_SECONDS = 24 * 3600
+# The time in which a migration's source normally deletes its declaration.
+NAME_RELEASE_TIMEOUT_SECONDS = 5
+
+Resource = dict[str, Any]
 
 
 class CommandError(Exception):
     """A command failed; a later attempt may succeed."""
 
 
-def run_command(arguments: list[str], input_text: str = "") -> str:
+def run_command(arguments: list[str], input_text: str = "", timeout: float = 60) -> str:
     try:
-        result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=60,
+        result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=timeout,
                                 env={**os.environ, "LC_ALL": "C"})
-    except subprocess.TimeoutExpired as error:
+    except (subprocess.TimeoutExpired, OSError) as error:
         raise CommandError(str(error)) from error
     if result.returncode != 0:
         raise CommandError(result.stderr.strip())
     return result.stdout
 
 
-def build_declaration(domain: ElementTree.Element, host_name: str) -> dict[str, str] | None:
-    """Returns the VM resource of a running domain, or None if it has no blocknat metadata."""
+class Config:
+    def __init__(self) -> None:
+        config = configparser.ConfigParser(interpolation=None)
+        config.read(CONFIG_PATH, encoding="utf-8-sig")
+        self.host_name = config.get("hook", "host", fallback=socket.gethostname())
+        self.run_directory = pathlib.Path(config.get("hook", "lock_directory", fallback="/run/blocknat-libvirt"))
+        self.context_path = config.get("hook", "context", fallback="")
+        self.cli = ["blocknat", "--context", self.context_path] if self.context_path else ["blocknat"]
+
+    def get_release_marker(self, guest_name: str) -> pathlib.Path:
+        """Returns a path that exists from a guest's end until its declaration is deleted."""
+        return self.run_directory / f"{urllib.parse.quote(guest_name, safe='')}.released"
+
+
+class Devices:
+    """The host's network devices at one time. They are changed by index, which is not reused as names are."""
+
+    def __init__(self) -> None:
+        links = json.loads(run_command(["ip", "-json", "link", "show"], timeout=10))
+        self.indexes: dict[str, int] = {link["ifname"]: link["ifindex"] for link in links}
+        self.labels: dict[str, str] = {name: link["ifname"] for link in links for name in link.get("altnames", [])
+                                       if name.startswith(LABEL_PREFIX)}
+
+    def add_label(self, label: str, device: str) -> None:
+        if device in self.indexes and self.labels.get(label) != device:
+            run_command(["ip", "link", "property", "add", "dev", f"if{self.indexes[device]}", "altname", label],
+                        timeout=10)
+            self.labels[label] = device
+
+    def remove_label(self, label: str) -> None:
+        run_command(["ip", "link", "property", "del", "dev", f"if{self.indexes[self.labels.pop(label)]}",
+                     "altname", label], timeout=10)
+
+
+@dataclasses.dataclass(frozen=True)
+class Guest:
+    name: str
+    device: str
+    label: str
+    gateway: str
+    address: str
+    next_hop: str
+    state: str
+
+    def is_declared_by(self, vm: Resource, interface: str) -> bool:
+        return (vm["gateway"], vm["address"], vm.get("next_hop", DEFAULT_NEXT_HOP), vm["interface"]) == (
+            self.gateway, self.address, self.next_hop, interface)
+
+    def has_legacy_declaration(self, declared: list[Resource], devices: Devices) -> bool:
+        """A guest that has run since the hook of 0.1.0 keeps its device's name, because a change ends its flows."""
+        return self.label not in devices.labels and any(
+            vm["name"] == self.name and self.is_declared_by(vm, self.device) for vm in declared)
+
+
+def list_nics(domain: ElementTree.Element) -> dict[str, str]:
+    """Returns the domain's host devices by guest MAC address."""
+    return {mac.attrib["address"].lower(): target.attrib["dev"] for interface in domain.iterfind("devices/interface")
+            for target in interface.iterfind("target[@dev]") for mac in interface.iterfind("mac")}
+
+
+def parse_guest(domain: ElementTree.Element, state: str, devices: Devices) -> Guest | None:
+    """Returns None if the domain has no blocknat metadata, or the selected NIC is not plugged in."""
     metadata = domain.find(METADATA_PATH)
     if metadata is None:
         return None
+    name = domain.findtext("name", "")
     fields = dict(metadata.attrib)
-    mac_address = fields.pop("mac", "").lower()
+    selected_mac = fields.pop("mac", "").lower()
     if not {"gateway", "address"} <= fields.keys() <= {"gateway", "address", "next_hop"}:
         raise ValueError(f"<nat> takes gateway, address and optionally next_hop and mac; found {sorted(fields)}")
-    devices = [target.attrib["dev"] for interface in domain.iterfind("devices/interface")
-               for target in interface.iterfind("target") for mac in interface.iterfind("mac")
-               if mac_address in ("", mac.attrib["address"].lower())]
-    if len(devices) != 1:
-        raise ValueError(f"<nat mac='{mac_address}'> matches {len(devices)} interfaces; expected 1")
-    return {**fields, "name": domain.findtext("name", ""), "host": host_name, "interface": devices[0]}
+    identity = domain.findtext("uuid", name)
+    nics = {LABEL_PREFIX + hashlib.sha256(f"{identity} {mac}".encode()).hexdigest()[:12]: device
+            for mac, device in list_nics(domain).items() if selected_mac in ("", mac)}
+    # A second NIC that is plugged in later does not displace the first.
+    nics = {label: device for label, device in nics.items() if devices.labels.get(label) == device} or nics
+    if len(nics) > 1:
+        raise ValueError(f"<nat> needs mac to select one of {len(nics)} interfaces")
+    for label, device in nics.items():
+        return Guest(name, device, label, fields["gateway"], fields["address"],
+                     fields.get("next_hop", DEFAULT_NEXT_HOP), state)
+    return None
 
 
-class GuestReconciler:
-    """Makes the declaration of one guest match its state in libvirt."""
+def query_state(uuid: str) -> str:
+    return run_command(["virsh", "domstate", "--reason", "--domain", uuid]).strip()
 
-    def __init__(self, guest_name: str) -> None:
-        config = configparser.ConfigParser(interpolation=None)
-        config.read(CONFIG_PATH, encoding="utf-8-sig")
-        self.guest_name = guest_name
-        self.host_name = config.get("hook", "host", fallback=socket.gethostname())
-        self.lock_directory = pathlib.Path(config.get("hook", "lock_directory", fallback="/run/blocknat-libvirt"))
-        context_path = config.get("hook", "context", fallback="")
-        self.cli = ["blocknat", "--context", context_path] if context_path else ["blocknat"]
 
-    def reconcile_with_retries(self) -> None:
-        self.lock_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS
-        delay = POLL_INTERVAL_SECONDS
-        while time.monotonic() < deadline:
-            try:
-                with open(self.lock_directory / f"{urllib.parse.quote(self.guest_name, safe='')}.lock", "w") as lock:
-                    fcntl.flock(lock, fcntl.LOCK_EX)
-                    if self.reconcile_once():
-                        return
-            except CommandError as error:
-                syslog.syslog(syslog.LOG_WARNING, f"guest={self.guest_name}: {error}; retrying")
-                delay = min(2 * delay, MAX_RETRY_DELAY_SECONDS)
-            time.sleep(delay)
+class Declarations:
+    """This host's VM resources in the control plane."""
 
-    def reconcile_once(self) -> bool:
-        """Returns False while the guest starts or migrates: until then it may still run on another host."""
-        declaration = None
-        if self.guest_name in run_command(["virsh", "list", "--name"]).splitlines():
-            state = run_command(["virsh", "domstate", "--reason", "--domain", self.guest_name]).strip()
-            if state in ("paused (starting up)", "paused (migrating)"):
-                return False
-            domain = ElementTree.fromstring(run_command(["virsh", "dumpxml", "--domain", self.guest_name]))
-            declaration = build_declaration(domain, self.host_name)
-        if declaration is None:
-            self.delete_own_declaration()
-        else:
-            run_command([*self.cli, "apply", "--yes", "-f", "-"], json.dumps({"vms": [declaration]}))
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self.conflict_times: dict[str, float] = {}
+
+    def list_vms(self) -> list[Resource]:
+        output = run_command([*self.config.cli, "-o", "json", "get", "vms", f"--host={self.config.host_name}"])
+        vms: list[Resource] = json.loads(output)["vms"]
+        return vms
+
+    def delete_vm(self, vm: Resource) -> None:
+        run_command([*self.config.cli, "delete", "--yes", f"--uid={vm['uid']}", f"--generation={vm['generation']}",
+                     "vms", "--", vm["name"]])
+
+    def apply_vm(self, guest: Guest, name: str, current: Resource | None) -> None:
+        vm = {"name": name, "host": self.config.host_name, "interface": guest.label, "gateway": guest.gateway,
+              "address": guest.address, "next_hop": guest.next_hop}
+        preconditions = {key: current[key] for key in ("uid", "generation")} if current else {}
+        run_command([*self.config.cli, "apply", "--yes", "-f", "-"], json.dumps({"vms": [vm | preconditions]}))
+
+    def create_vm(self, guest: Guest) -> None:
+        """Uses the domain's name, or NAME.HOST if another host's guest has that."""
+        if self.try_name(guest, guest.name):
+            self.conflict_times.pop(guest.label, None)
+            return
+        conflict_duration = time.monotonic() - self.conflict_times.setdefault(guest.label, time.monotonic())
+        if guest.state in ("running (migrated)", "running (post-copy)") and (
+                conflict_duration < NAME_RELEASE_TIMEOUT_SECONDS):
+            return
+        del self.conflict_times[guest.label]
+        qualified_name = f"{guest.name}.{self.config.host_name}"
+        if len(qualified_name) > MAX_NAME_LENGTH or not self.try_name(guest, qualified_name):
+            self.try_name(guest, f"{guest.name[:MAX_NAME_LENGTH - len(guest.label) - 1]}.{guest.label}")
+
+    def try_name(self, guest: Guest, name: str) -> bool:
+        """Returns False if `name` is another guest's. Only an orchestrator's credential can see or move such a VM."""
+        try:
+            current = json.loads(run_command([*self.config.cli, "-o", "json", "get", "vms", "--", name]))
+        except CommandError as error:
+            if "not found" not in str(error):
+                raise
+            current = None
+        if current and current["interface"] != guest.label and (
+                current["interface"].startswith(LABEL_PREFIX)
+                or not guest.is_declared_by(current, current["interface"])):
+            return False
+        try:
+            self.apply_vm(guest, name, current)
+        except CommandError as error:
+            if "is declared on host" not in str(error):
+                raise
+            return False
         return True
 
-    def delete_own_declaration(self) -> None:
-        """Leaves the declaration alone if the guest has migrated to another host."""
+
+class HostReconciler:
+    """Makes the labels and the declarations of this host match its guests."""
+
+    def __init__(self, config: Config) -> None:
+        self.config = config
+        self.declarations = Declarations(config)
+        self.declared: list[Resource] | None = None
+        self.transitional_states: dict[str, str] = {}
+        self.verified_guests: list[Guest] | None = None
+        self.verification_deadline = 0.0
+        self.errors: set[str] = set()
+        self.logged_errors: set[str] = set()
+
+    def reconcile_host(self) -> bool:
+        """Returns whether the declarations needed no change."""
+        self.logged_errors, self.errors = self.errors, set()
+        with self.log_failure("the host"):
+            # The devices are listed first, so a name that libvirt reuses meanwhile is not mistaken.
+            devices = Devices()
+            guests = self.list_guests(devices)
+            self.update_labels(guests, devices)
+            if guests == self.verified_guests and time.monotonic() < self.verification_deadline:
+                return True
+            self.verified_guests = None
+            self.declared = self.declarations.list_vms()
+            self.update_labels(guests, devices)
+            if self.update_declarations(guests, self.declared, devices):
+                self.verified_guests = guests
+                self.verification_deadline = time.monotonic() + VERIFICATION_INTERVAL_SECONDS
+                return True
+        return False
+
+    @contextlib.contextmanager
+    def log_failure(self, subject: str) -> Iterator[None]:
+        """Ends the block at an error, so that one guest does not hold up the others. Repetitions are not logged."""
         try:
-            declared = json.loads(run_command([*self.cli, "-o", "json", "get", "vms", "--", self.guest_name]))
-        except CommandError as error:
-            if "not found" in str(error):
-                return
-            raise
-        if declared["host"] == self.host_name:
-            run_command([*self.cli, "delete", "--yes", f"--uid={declared['uid']}",
-                         f"--generation={declared['generation']}", "vms", "--", self.guest_name])
+            yield
+        except (CommandError, ValueError, ElementTree.ParseError) as error:
+            message = f"{subject} is not reconciled: {error}"
+            self.errors.add(message)
+            if message not in self.logged_errors:
+                syslog.syslog(syslog.LOG_WARNING, message)
+
+    def list_guests(self, devices: Devices) -> list[Guest]:
+        guests = []
+        self.transitional_states = {}
+        for uuid in sorted(run_command(["virsh", "list", "--uuid"]).split()):
+            state = query_state(uuid)
+            if state in TRANSITIONAL_STATES:
+                self.transitional_states[uuid] = state
+            domain = ElementTree.fromstring(run_command(["virsh", "dumpxml", "--domain", uuid]))
+            with self.log_failure(f"guest={domain.findtext('name')}"):
+                if not state.startswith(DEPARTED_STATES) and (guest := parse_guest(domain, state, devices)):
+                    guests.append(guest)
+        return guests
+
+    def has_guest_left_transition(self) -> bool:
+        try:
+            return any(query_state(uuid) != state for uuid, state in self.transitional_states.items())
+        except CommandError:
+            return True
+
+    def update_labels(self, guests: list[Guest], devices: Devices) -> None:
+        for label, device in devices.labels.items() - {(guest.label, guest.device) for guest in guests}:
+            with self.log_failure(f"device={device}"):
+                devices.remove_label(label)
+        for guest in guests:
+            if self.declared is not None and not guest.has_legacy_declaration(self.declared, devices):
+                with self.log_failure(f"guest={guest.name}"):
+                    devices.add_label(guest.label, guest.device)
+
+    def update_declarations(self, guests: list[Guest], declared: list[Resource], devices: Devices) -> bool:
+        """Returns whether they were right already."""
+        by_label = {vm["interface"]: vm for vm in declared}
+        # The hook of 0.1.0 declared a guest under its domain's name and its device's name.
+        by_name = {vm["name"]: vm for vm in declared if not vm["interface"].startswith(LABEL_PREFIX)}
+        current_vms = {guest: by_label.get(guest.label) or by_name.get(guest.name) for guest in guests}
+        stale_vms = [vm for vm in declared if vm not in current_vms.values() and (
+            vm["interface"].startswith(LABEL_PREFIX) or self.config.get_release_marker(vm["name"]).exists())]
+        for vm in stale_vms:
+            with self.log_failure(f"vm={vm['name']}"):
+                self.declarations.delete_vm(vm)
+        for marker in set(self.config.run_directory.glob("*.released")) - {
+                self.config.get_release_marker(name) for name in by_name}:
+            marker.unlink()
+        outdated_vms = {guest: vm for guest, vm in current_vms.items() if guest.state not in TRANSITIONAL_STATES
+                        and not (vm and guest.is_declared_by(vm, guest.label))
+                        and not guest.has_legacy_declaration(declared, devices)}
+        for guest, current in outdated_vms.items():
+            with self.log_failure(f"guest={guest.name}"):
+                if current:
+                    self.declarations.apply_vm(guest, current["name"], current)
+                else:
+                    self.declarations.create_vm(guest)
+        return not stale_vms and not outdated_vms
+
+    def renew_certificate(self) -> None:
+        stamp = self.config.run_directory / "renewal"
+        if self.config.context_path and not (
+                stamp.exists() and 0 <= time.time() - stamp.stat().st_mtime < RENEWAL_INTERVAL_SECONDS):
+            with self.log_failure("the certificate"):
+                run_command([*self.config.cli, "certificate", "renew", "--if-due"])
+                stamp.touch()
+
+
+def watch_host(config: Config) -> None:
+    """Reconciles after each change of a network device, and then ever less often, until a successor starts."""
+    owner_path = config.run_directory / "owner"
+    token = os.urandom(8).hex()
+    (config.run_directory / token).write_text(token)
+    (config.run_directory / token).replace(owner_path)
+    reconciler = HostReconciler(config)
+    with open(config.run_directory / "lock", "w") as lock, socket.socket(
+            socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, socket.NETLINK_ROUTE) as notifications:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        notifications.bind((0, RTMGRP_LINK))
+        delay, deadline = POLL_INTERVAL_SECONDS, 0.0
+        while owner_path.read_text() == token:
+            if time.monotonic() >= deadline:
+                is_current = reconciler.reconcile_host()
+                if is_current:
+                    reconciler.renew_certificate()
+                deadline = time.monotonic() + delay
+                delay = min(2 * delay, MAX_SCAN_INTERVAL_SECONDS if is_current else MAX_RETRY_DELAY_SECONDS)
+            time.sleep(POLL_INTERVAL_SECONDS)
+            if discard_notifications(notifications) or reconciler.has_guest_left_transition():
+                delay, deadline = POLL_INTERVAL_SECONDS, 0.0
+
+
+def discard_notifications(notifications: socket.socket) -> bool:
+    """Returns whether there were any."""
+    has_notifications = False
+    while select.select([notifications], [], [], 0)[0]:
+        has_notifications = True
+        with contextlib.suppress(OSError):  # The queue has overflowed.
+            notifications.recv(1)
+    return has_notifications
+
+
+def label_started_guest(domain: ElementTree.Element) -> None:
+    """Needs no controller, so a declaration from before a crash finds its guest at once, and no other."""
+    devices = Devices()
+    for label, device in list(devices.labels.items()):
+        if device in list_nics(domain).values():
+            devices.remove_label(label)
+    if guest := parse_guest(domain, "running", devices):
+        devices.add_label(guest.label, guest.device)
+
+
+@contextlib.contextmanager
+def log_exceptions(subject: str) -> Iterator[None]:
+    """libvirt kills a guest whose hook fails."""
+    try:
+        yield
+    except Exception as error:
+        syslog.syslog(syslog.LOG_ERR, f"{subject} is not reconciled: {error!r}")
 
 
 def main() -> None:
     if len(sys.argv) < 3:
         sys.exit("usage: blocknat_hook.py GUEST OPERATION ... < DOMAIN_XML (libvirt runs this hook)")
     guest_name, operation = sys.argv[1:3]
-    domain_xml = sys.stdin.buffer.read()
-    if operation not in ("started", "reconnect", "release"):
+    is_daemon_start = (guest_name, operation) == ("-", "start")
+    domain_xml = b"" if guest_name == "-" else sys.stdin.buffer.read()
+    if not is_daemon_start and operation not in ("started", "reconnect", "release"):
         return
-    if ElementTree.fromstring(domain_xml).find(METADATA_PATH) is None or os.fork() != 0:
-        return
-    # libvirt waits until the hook's standard streams are closed.
-    os.setsid()
-    null_descriptor = os.open(os.devnull, os.O_RDWR)
-    for descriptor in range(3):
-        os.dup2(null_descriptor, descriptor)
     syslog.openlog("blocknat-libvirt-hook")
-    try:
-        GuestReconciler(guest_name).reconcile_with_retries()
-    except (OSError, ValueError, configparser.Error) as error:
-        syslog.syslog(syslog.LOG_ERR, f"guest={guest_name} is not reconciled: {error}")
+    if operation == "started":
+        with log_exceptions(f"guest={guest_name}"):
+            label_started_guest(ElementTree.fromstring(domain_xml))
+    with log_exceptions("the host"):
+        config = Config()
+        config.run_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if operation == "release" and ElementTree.fromstring(domain_xml).find(METADATA_PATH) is not None:
+            config.get_release_marker(guest_name).touch()
+        if os.fork() == 0:
+            # libvirt waits until the hook's standard streams are closed.
+            os.setsid()
+            null_descriptor = os.open(os.devnull, os.O_RDWR)
+            for descriptor in range(3):
+                os.dup2(null_descriptor, descriptor)
+            watch_host(config)
 
 
 if __name__ == "__main__":

@@ -4,8 +4,8 @@ import socket
 
 import pytest
 
-from attachments import (FAST_PATH_MODES, PUBLIC_ADDRESSES, UdpFlow, declare_vm, get_link, hold_namespace,
-                         run_ip_commands, start_region, wait_for_guest)
+from attachments import (FAST_PATH_MODES, PUBLIC_ADDRESSES, UdpFlow, declare_vm, get_link, run_ip_commands,
+                         start_region, wait_for_guest)
 from dev_cluster import wait_until
 
 GUEST_MAC_ADDRESSES = {"shop": "52:54:00:00:00:0a", "lab": "52:54:00:00:00:0b"}
@@ -23,18 +23,17 @@ def cluster(request, create_cluster):
 
 def boot_guests(cluster, interfaces, mac_addresses=None, interface_addresses=None):
     """Replaces the interfaces of both guests. `interfaces` has the new name on the host for each guest."""
-    host_process = hold_namespace(cluster, "host-0")
     mac_addresses = mac_addresses or {name: get_link(cluster, name, "eth0")["address"] for name in interfaces}
     for name in interfaces:
         run_ip_commands(cluster, name, "link delete eth0")
-    for name, interface in interfaces.items():
-        peer_address = f"address {interface_addresses[name]}" if interface_addresses else ""
-        run_ip_commands(cluster, name, f"link add eth0 address {mac_addresses[name]} up type veth "
-                                       f"peer name {interface} {peer_address} netns {host_process.pid}",
-                        "address add 10.0.0.5/32 dev eth0", "route add default via 169.254.1.1 dev eth0 onlink",
-                        "neigh add 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0")
-        run_ip_commands(cluster, "host-0", f"link set {interface} up")
-    host_process.communicate()
+    with cluster.open_namespace("host-0") as host:
+        for name, interface in interfaces.items():
+            peer_address = f"address {interface_addresses[name]}" if interface_addresses else ""
+            run_ip_commands(cluster, name, f"link add eth0 address {mac_addresses[name]} up type veth "
+                                           f"peer name {interface} {peer_address} netns {host.path}",
+                            "address add 10.0.0.5/32 dev eth0", "route add default via 169.254.1.1 dev eth0 onlink",
+                            "neigh add 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0")
+            host.run_script(f"ip link set {interface} up")
 
 
 def assert_both_guests_are_refused(cluster):

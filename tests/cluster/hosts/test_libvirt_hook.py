@@ -1,83 +1,241 @@
-"""The libvirt hook, with the real CLI and cluster and a mock of virsh."""
+"""The libvirt hook, with the real CLI and cluster, a mock of virsh, and network namespaces as guests."""
 
-import os
-import subprocess
+import contextlib
+import json
+import shutil
+import socket
+import uuid
 
 import pytest
 
+from attachments import (FAST_PATH_MODES, LIBVIRT_HOOK, PUBLIC_ADDRESSES, UdpFlow, configure_hook, get_link,
+                         run_ip_commands, start_region)
 from dev_cluster import wait_until
-from repository import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from network_namespace import NetworkNamespace
 
-HOOK = REPOSITORY_DIRECTORY / "deploy/libvirt/blocknat_hook.py"
-DOMAIN_XML = """<domain><name>web</name>
-  <metadata><nat xmlns="urn:blocknat:libvirt:1" gateway="shop" address="10.0.5.2" mac="52:54:00:00:00:0B"/></metadata>
-  <devices>
-    <interface><mac address="52:54:00:00:00:0a"/><target dev="vnet10"/></interface>
-    <interface><mac address="52:54:00:00:00:0b"/><target dev="vnet11"/></interface>
-  </devices>
-</domain>"""
 VIRSH_MOCK = """#!/bin/sh
 cd "$(dirname "$0")"
 echo "$1" >> calls
 case "$1" in
-  list) if [ -s state ]; then echo web; fi ;;
-  domstate) cat state ;;
-  dumpxml) cat domain.xml ;;
+  list) ls domains ;;
+  domstate) cat "domains/$4/state" ;;
+  dumpxml) cat "domains/$3/xml" ;;
 esac
 """
 
 
+class Guest:
+    """A domain with the address 10.0.0.5. All have the same MAC address, as clones of one image can."""
+
+    def __init__(self, namespace, name, gateway, metadata=""):
+        self.namespace = namespace
+        self.name = name
+        self.gateway = gateway
+        self.metadata = metadata
+        self.uuid = str(uuid.uuid4())
+        self.nics = {}
+
+    def format_xml(self):
+        interfaces = "".join(f'<interface><mac address="{mac}"/><target dev="{device}"/></interface>'
+                             for mac, device in self.nics.items())
+        return (f'<domain><name>{self.name}</name><uuid>{self.uuid}</uuid><metadata><nat xmlns="urn:blocknat:libvirt:1"'
+                f' gateway="{self.gateway}" address="10.0.0.5" {self.metadata}/></metadata>'
+                f"<devices>{interfaces}</devices></domain>")
+
+    def open_flow(self, cluster):
+        return UdpFlow(cluster, self.namespace.call(lambda: socket.socket(socket.AF_INET, socket.SOCK_DGRAM)))
+
+    def assert_uses_own_gateway(self, cluster):
+        flow = self.open_flow(cluster)
+        wait_until(flow.passes_both, description=f"a reply to {self.name}")
+        assert flow.public_endpoint[0] == PUBLIC_ADDRESSES[self.gateway]
+        return flow
+
+
 class Hypervisor:
-    def __init__(self, cluster, directory, host_name):
-        directory.mkdir()
+    def __init__(self, cluster, directory, host_name, role):
+        self.cluster = cluster
         self.directory = directory
-        (directory / "domain.xml").write_text(DOMAIN_XML)
+        self.host_name = host_name
+        (directory / "domains").mkdir(parents=True)
         (directory / "virsh").write_text(VIRSH_MOCK)
         (directory / "virsh").chmod(0o755)
-        (directory / "calls").touch()
-        (directory / "hook.conf").write_text(f"[hook]\nhost = {host_name}\nlock_directory = {directory}\n")
-        self.environment = {**cluster.environment, "BLOCKNAT_HOOK_CONFIG": str(directory / "hook.conf"),
-                            "PATH": f"{directory}:{BINARY_DIRECTORY}:{os.environ['PATH']}"}
+        self.variables = configure_hook(cluster, directory, host_name, role)
 
-    def set_guest_state(self, state):
-        (self.directory / "state.new").write_text(state)
-        (self.directory / "state.new").rename(self.directory / "state")
+    def run_hook(self, guest, operation):
+        self.cluster.run_in(self.host_name, "env", *self.variables, LIBVIRT_HOOK, guest.name, operation, "begin", "-",
+                            input=guest.format_xml())
 
-    def run_hook(self, operation, state):
-        """Returns a pipe that reaches its end when the hook's background process has exited."""
-        self.set_guest_state(state)
-        read_descriptor, write_descriptor = os.pipe()
-        subprocess.run([HOOK, "web", operation, "begin", "-"], input=DOMAIN_XML, text=True, env=self.environment,
-                       capture_output=True, check=True, timeout=10, pass_fds=[write_descriptor])
-        os.close(write_descriptor)
-        return open(read_descriptor)
+    def set_state(self, guest, state):
+        staging = self.directory / guest.uuid
+        staging.mkdir(exist_ok=True)
+        domain = self.directory / "domains" / guest.uuid
+        for name, text in [("state", state), ("xml", guest.format_xml())]:
+            (staging / name).write_text(text)
+            if domain.exists():
+                (staging / name).replace(domain / name)
+        if not domain.exists():
+            staging.rename(domain)
+
+    def plug_nic(self, guest, device, mac="52:54:00:00:00:0a"):
+        run_ip_commands(self.cluster, self.host_name,
+                        f"link add {device} up type veth peer name {device} address {mac} netns {guest.namespace.path}")
+        guest.namespace.run_script(f"ip link set {device} up; ip address add 10.0.0.5/32 dev {device};"
+                                   f"ip route replace default via 169.254.1.1 dev {device} onlink")
+        guest.nics[mac] = device
+
+    def start_guest(self, guest, device, state="running (booted)"):
+        self.plug_nic(guest, device)
+        self.set_state(guest, state)
+        self.run_hook(guest, "started")
+
+    def destroy_guest(self, guest, nics=None):
+        """Runs no hook."""
+        shutil.rmtree(self.directory / "domains" / guest.uuid)
+        for device in (nics or guest.nics).values():
+            run_ip_commands(self.cluster, self.host_name, f"link delete {device}")
+
+    def stop_watcher(self):
+        shutil.rmtree(self.directory / "run", ignore_errors=True)
+
+    def wait_for_scan(self):
+        """Returns once the hook's process has finished a scan that started after this call."""
+        def count_scans():
+            return (self.directory / "calls").read_text().count("list")
+
+        (self.directory / "calls").write_text("")
+        for count in (1, 2):
+            run_ip_commands(self.cluster, self.host_name, f"link set lo alias {uuid.uuid4()}")
+            wait_until(lambda: count_scans() >= count)
 
 
 @pytest.fixture
-def hypervisors(cluster, tmp_path):
-    created = [Hypervisor(cluster, tmp_path / name, name) for name in ("host-0", "host-1")]
-    yield created
-    for hypervisor in created:
-        (hypervisor.directory / "virsh").write_text("not a program")  # Ends any background process.
+def create_guest():
+    with contextlib.ExitStack() as stack:
+        yield lambda *arguments: Guest(stack.enter_context(NetworkNamespace.create()), *arguments)
 
 
-def get_attachment(cluster):
-    return [(vm["host"], vm["interface"]) for vm in cluster.get_json("get", "vms")["vms"] if vm["name"] == "web"]
+@pytest.fixture
+def start_hypervisors(create_cluster, tmp_path):
+    def start(fast_path="auto", role="hypervisor"):
+        cluster = start_region(create_cluster(), fast_path, host_count=2)
+        return cluster, *(Hypervisor(cluster, tmp_path / name, name, role) for name in ("host-0", "host-1"))
+
+    return start
 
 
-def test_declaration_follows_guest_through_start_migration_and_shutdown(cluster, hypervisors):
-    source, destination = hypervisors
-    source.run_hook("started", "running (booted)").read()
-    assert get_attachment(cluster) == [("host-0", "vnet11")]
+def get_hosts(cluster):
+    return {vm["name"]: vm["host"] for vm in cluster.get_json("get", "vms")["vms"]}
 
-    migration = destination.run_hook("started", "paused (migrating)")
-    wait_until(lambda: (destination.directory / "calls").read_text().count("domstate") >= 2)
-    assert get_attachment(cluster) == [("host-0", "vnet11")]
-    destination.set_guest_state("running (migrated)")
-    migration.read()
-    source.run_hook("release", "").read()
-    assert get_attachment(cluster) == [("host-1", "vnet11")]
 
-    for _ in range(2):
-        destination.run_hook("release", "").read()
-        assert get_attachment(cluster) == []
+@pytest.mark.parametrize("fast_path", FAST_PATH_MODES)
+def test_guests_keep_their_gateways_when_a_crash_swaps_their_devices(start_hypervisors, create_guest, fast_path):
+    cluster, hypervisor, _ = start_hypervisors(fast_path)
+    shop, lab, ended = create_guest("web", "shop"), create_guest("db", "lab"), create_guest("ended", "lab")
+    for index, guest in enumerate([shop, lab, ended]):
+        hypervisor.start_guest(guest, f"vnet{index}")
+        guest.assert_uses_own_gateway(cluster)
+
+    cluster.run_cli("dev", "power-off", "host-0")
+    hypervisor.stop_watcher()
+    for guest in shop, lab, ended:
+        hypervisor.destroy_guest(guest)
+    cluster.run_cli("dev", "start", "host-0")
+    (hypervisor.directory / "blocknat").write_text("#!/bin/sh\nexit 1\n")  # The hook reaches no controller.
+    (hypervisor.directory / "blocknat").chmod(0o755)
+    for index, guest in enumerate([lab, shop]):
+        hypervisor.start_guest(guest, f"vnet{index}")
+        guest.assert_uses_own_gateway(cluster)
+
+    (hypervisor.directory / "blocknat").unlink()
+    wait_until(lambda: get_hosts(cluster) == {"web": "host-0", "db": "host-0"})
+
+
+@pytest.mark.parametrize("role", ["hypervisor", "orchestrator"])
+def test_domains_with_one_name_on_two_hosts_are_both_declared(start_hypervisors, create_guest, role):
+    cluster, *hypervisors = start_hypervisors(role=role)
+    guests = [create_guest("web", gateway) for gateway in PUBLIC_ADDRESSES]
+    flows = []
+    for hypervisor, guest in zip(hypervisors, guests):
+        hypervisor.start_guest(guest, "vnet0")
+        flows.append(guest.assert_uses_own_gateway(cluster))
+    assert get_hosts(cluster) == {"web": "host-0", "web.host-1": "host-1"}
+
+    hypervisors[1].destroy_guest(guests[1])
+    hypervisors[1].run_hook(guests[1], "release")
+
+    wait_until(lambda: get_hosts(cluster) == {"web": "host-0"})
+    wait_until(flows[0].passes_reply)
+
+
+@pytest.mark.parametrize("role", ["hypervisor", "orchestrator"])
+def test_declaration_follows_guest_through_migration_and_shutdown(start_hypervisors, create_guest, role):
+    cluster, source, destination = start_hypervisors(role=role)
+    guest = create_guest("web", "shop")
+    source.start_guest(guest, "vnet0")
+    guest.assert_uses_own_gateway(cluster)
+    source_nics = dict(guest.nics)
+
+    destination.start_guest(guest, "vnet7", "paused (migrating)")
+    destination.wait_for_scan()
+    assert get_hosts(cluster) == {"web": "host-0"}
+    source.destroy_guest(guest, source_nics)
+    source.run_hook(guest, "release")
+    destination.set_state(guest, "running (migrated)")
+    guest.assert_uses_own_gateway(cluster)
+    assert get_hosts(cluster) == {"web": "host-1"}
+
+    destination.destroy_guest(guest)
+    destination.run_hook(guest, "release")
+    wait_until(lambda: get_hosts(cluster) == {})
+
+
+def test_hot_plugged_nic_is_declared_in_spite_of_invalid_guests(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    hypervisor.start_guest(create_guest("bad-gateway", "missing"), "vnet0")
+    hypervisor.start_guest(create_guest("bad-metadata", "shop", 'color="red"'), "vnet1")
+    guest = create_guest("web", "shop", 'mac="52:54:00:00:00:0B"')
+    hypervisor.start_guest(guest, "vnet2")
+    hypervisor.wait_for_scan()
+    assert get_hosts(cluster) == {}
+
+    hypervisor.plug_nic(guest, "vnet3", "52:54:00:00:00:0b")
+    hypervisor.set_state(guest, "running (booted)")
+    guest.assert_uses_own_gateway(cluster)
+
+    run_ip_commands(cluster, "host-0", f"link delete {guest.nics.pop('52:54:00:00:00:0b')}")
+    hypervisor.set_state(guest, "running (booted)")
+    wait_until(lambda: get_hosts(cluster) == {})
+
+
+def test_declarations_of_the_previous_hook_keep_their_flows_and_give_no_guest_another_gateway(
+        start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    shop, lab = create_guest("web", "shop"), create_guest("db", "lab")
+    hypervisor.plug_nic(shop, "vnet0")
+    hypervisor.set_state(shop, "running (booted)")
+    vm = {"name": "web", "gateway": "shop", "host": "host-0", "address": "10.0.0.5", "interface": "vnet0"}
+    cluster.run_cli("apply", "--wait", "-f", "-", input=json.dumps({"vms": [vm]}))
+    flow = shop.assert_uses_own_gateway(cluster)
+
+    hypervisor.run_hook(shop, "reconnect")
+    hypervisor.wait_for_scan()
+    assert "altnames" not in get_link(cluster, "host-0", "vnet0")
+    wait_until(flow.passes_reply)
+
+    hypervisor.stop_watcher()
+    hypervisor.destroy_guest(shop)
+    hypervisor.start_guest(lab, "vnet0")
+    lab.assert_uses_own_gateway(cluster)
+    hypervisor.run_hook(shop, "release")
+    wait_until(lambda: get_hosts(cluster) == {"db": "host-0"})
+
+
+def test_hook_renews_its_certificate_and_never_fails_a_guest(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    cluster.run_in("host-0", "env", *hypervisor.variables, LIBVIRT_HOOK, "-", "start", "-", "start")
+    wait_until((hypervisor.directory / "run/renewal").exists, description="a successful `certificate renew --if-due`")
+
+    (hypervisor.directory / "hook.conf").write_text("not a configuration")
+    for operation in "started", "reconnect", "release":
+        cluster.run_in("host-0", "env", *hypervisor.variables, LIBVIRT_HOOK, "web", operation, input="<not XML")

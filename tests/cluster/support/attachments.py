@@ -2,14 +2,18 @@
 
 import json
 import os
+import shutil
 import socket
-import subprocess
 
 import pytest
+import yaml
 
+from api_session import issue_certificate
 from dev_cluster import KERNEL_VERSION, wait_until
+from repository import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
 from tcp_pairs import SERVER_ADDRESS
 
+LIBVIRT_HOOK = REPOSITORY_DIRECTORY / "deploy/libvirt/blocknat_hook.py"
 PUBLIC_ADDRESSES = {"shop": "203.0.113.1", "lab": "203.0.113.2"}
 REGION = {"gateways": [{"name": name, "tenant": name, "addresses": [address]}
                        for name, address in PUBLIC_ADDRESSES.items()]}
@@ -32,15 +36,20 @@ def declare_vm(cluster, name, address, interface, **fields):
     cluster.run_cli("apply", "--wait", "-f", "-", input=json.dumps({"vms": [vm]}))
 
 
+def configure_hook(cluster, directory, host_name, role="hypervisor"):
+    """Returns the hook's environment variables, with `directory` first in PATH."""
+    context = yaml.safe_load((cluster.directory / "context.yaml").read_text())
+    credentials = shutil.copytree(context["credentials"], directory / "credentials")
+    for path in issue_certificate(cluster, role, host_name):
+        path.replace(credentials / f"node{path.suffix}")
+    (directory / "context.yaml").write_text(json.dumps({**context, "credentials": str(credentials)}))
+    (directory / "hook.conf").write_text(
+        f"[hook]\nhost = {host_name}\ncontext = {directory}/context.yaml\nlock_directory = {directory}/run\n")
+    return [f"BLOCKNAT_HOOK_CONFIG={directory}/hook.conf", f"PATH={directory}:{BINARY_DIRECTORY}:{os.environ['PATH']}"]
+
+
 def run_ip_commands(cluster, namespace, *commands):
     cluster.run_in(namespace, "ip", "-batch", "-", input="\n".join(commands))
-
-
-def hold_namespace(cluster, namespace):
-    """Returns a process in `namespace`, whose PID `ip` takes as a netns. communicate() ends it."""
-    process = cluster.spawn_in(namespace, "sh", "-c", "echo; cat", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    assert process.stdout.readline(), f"cannot enter namespace {namespace}"
-    return process
 
 
 def get_link(cluster, namespace, name):
