@@ -1,12 +1,11 @@
 #pragma once
 
 // Network faults for clusters that share one machine's loopback interface and run without root.
-// The launcher writes rules into a file that the daemon maps (`--link-faults FILE`); sockets and
-// sessions apply them below the protocol code. Without that option, no rule ever matches.
+// The simulator writes rules into a file that the daemon maps (`--link-faults FILE`); sockets and
+// sessions apply them below the protocol code. Only test programs have that option, and the code
+// in io/fault_injection. In the others, no rule ever matches.
 
-#include <cstdint>
 #include <filesystem>
-#include <span>
 
 #include "base/address.h"
 #include "base/result.h"
@@ -22,18 +21,8 @@ struct LinkFault {
   float packet_fraction = 0;
 };
 
-/// Applies `fault` to the peers in `prefix`/`prefix_length`.
-struct LinkFaultRule {
-  Ipv4Address prefix;
-  std::uint32_t prefix_length = 32;
-  LinkFault fault;
-};
-
-inline constexpr std::size_t kMaxLinkFaultRules = 200;
-
-/// Creates `path` if needed and replaces its rules. A process that maps it sees them at once.
-[[nodiscard]] Status write_link_faults(const std::filesystem::path& path,
-                                       std::span<const LinkFaultRule> rules);
+/// Returns whether this program was linked with blocknat_fault_injection.
+bool is_test_program();
 
 /// Applies the rules in `path` to this process from now on. Call it before starting threads.
 [[nodiscard]] Status attach_link_faults(const std::filesystem::path& path);

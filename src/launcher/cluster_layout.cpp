@@ -10,26 +10,6 @@ Status check_range(const char* name, std::size_t value, std::size_t minimum, std
   return {};
 }
 
-void append_agent_specs(const AddressClaim& claim, const ClusterSize& size,
-                        std::vector<NodeSpec>& nodes) {
-  std::optional<std::size_t> shared_node_index;
-  for (std::size_t index = 0; index < size.host_count; ++index) {
-    const std::string name = fmt::format("host-{}", index);
-    if (!size.dedicated_hosts.contains(index)) {
-      if (shared_node_index &&
-          nodes[*shared_node_index].host_names.size() < size.hosts_per_process) {
-        nodes[*shared_node_index].host_names.push_back(name);
-        continue;
-      }
-      shared_node_index = nodes.size();
-    }
-    nodes.push_back({.kind = NodeKind::Agent,
-                     .name = name,
-                     .address = claim.get_address(AddressGroup::Host, index),
-                     .host_names = {name}});
-  }
-}
-
 }  // namespace
 
 Endpoint NodeSpec::get_metrics_endpoint() const {
@@ -58,7 +38,13 @@ Result<std::vector<NodeSpec>> make_node_specs(const AddressClaim& claim, const C
                      .name = fmt::format("border-{}", index),
                      .address = claim.get_address(AddressGroup::Border, index)});
   }
-  append_agent_specs(claim, size, nodes);
+  for (std::size_t index = 0; index < size.host_count; ++index) {
+    const std::string name = fmt::format("host-{}", index);
+    nodes.push_back({.kind = NodeKind::Agent,
+                     .name = name,
+                     .address = claim.get_address(AddressGroup::Host, index),
+                     .host_names = {name}});
+  }
   return nodes;
 }
 

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -50,13 +49,9 @@ struct ClusterSize {
   std::size_t controller_count = 3;
   std::size_t border_count = 3;
   std::size_t host_count = 3;
-  std::size_t hosts_per_process = 1;
-  /// Indexes of hosts that get their own process whatever `hosts_per_process` is.
-  std::set<std::size_t> dedicated_hosts;
 };
 
-/// Returns the nodes of a one-machine cluster: controller-0..., border-0..., then the agent
-/// processes of host-0....
+/// Returns the nodes of a one-machine cluster: controller-0..., border-0..., then host-0....
 Result<std::vector<NodeSpec>> make_node_specs(const AddressClaim& claim, const ClusterSize& size);
 
 }  // namespace blocknat::launcher

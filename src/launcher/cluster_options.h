@@ -20,6 +20,8 @@ struct ClusterOptions {
   std::filesystem::path authority_directory;
   /// The directory of the daemons' programs. If empty, that of the running executable.
   std::filesystem::path program_directory;
+  /// Runs the daemons' test programs, which take link faults and several hosts per agent.
+  bool uses_test_programs = false;
 
   std::filesystem::path get_credentials_directory(const std::string& name) const {
     return directory / "credentials" / name;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <future>
 #include <map>
+#include <span>
 #include <thread>
 
 #include "io/clock.h"
@@ -10,7 +11,6 @@
 #include "io/event_loop.h"
 #include "io/file.h"
 #include "io/http/http.h"
-#include "io/link_faults.h"
 #include "launcher/command_socket.h"
 #include "launcher/node_arguments.h"
 
@@ -24,7 +24,6 @@ Status prepare_directory(ClusterOptions& options) {
   for (const NodeSpec& node : options.nodes) {
     if (node.is_local) {
       BLOCKNAT_RETURN_IF_ERROR(ensure_directory(options.get_disk_directory(node.name)));
-      BLOCKNAT_RETURN_IF_ERROR(write_link_faults(options.get_link_faults_path(node.name), {}));
     }
   }
   if (options.authority_directory.empty()) {

@@ -61,7 +61,7 @@ class LocalCluster {
   /// Returns the process ID of a controller's etcd member.
   std::optional<pid_t> find_store_process_id(const std::string& name);
 
-  /// Returns the file that the node reads as --link-faults.
+  /// Returns the file that a test program reads as --link-faults.
   std::filesystem::path get_link_faults_path(const NodeSpec& node) const;
   std::filesystem::path get_admin_credentials_directory() const;
   std::vector<Endpoint> get_api_endpoints() const;

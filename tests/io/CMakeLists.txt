@@ -1,1 +1,1 @@
-blocknat_add_test(io DEPENDS blocknat_io blocknat_pki)
+blocknat_add_test(io DEPENDS blocknat_io blocknat_fault_injection blocknat_pki)

@@ -3,7 +3,7 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "io/link_faults.h"
+#include "io/fault_injection/rule_file.h"
 #include "tests/io/tls_fixture.h"
 
 namespace blocknat {

@@ -1,1 +1,1 @@
-blocknat_add_test(standin DEPENDS blocknat_standin_processes)
+blocknat_add_test(standin DEPENDS blocknat_standin_processes blocknat_fault_injection)

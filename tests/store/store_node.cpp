@@ -12,7 +12,7 @@
 
 #include "base/check.h"
 #include "base/hash.h"
-#include "io/link_faults.h"
+#include "io/fault_injection/rule_file.h"
 #include "launcher/address_claim.h"
 #include "pki/certificate_authority.h"
 #include "store/etcd/store_service.h"

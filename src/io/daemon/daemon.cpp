@@ -64,8 +64,10 @@ void add_daemon_options(CLI::App& app, DaemonOptions& options) {
   app.add_option("--log-level", options.log_level, "Lowest level that is logged")
       ->transform(CLI::IsMember({"debug", "info", "warn", "error"}, CLI::ignore_case))
       ->capture_default_str();
-  app.add_option("--link-faults", options.link_faults_path,
-                 "File of injected network faults, written by the local cluster launcher");
+  if (is_test_program()) {
+    app.add_option("--link-faults", options.link_faults_path,
+                   "File of injected network faults, written by the simulator");
+  }
   app.add_option("--background-cpus", options.background_cpus,
                  "CPUs for threads that carry no packets (default: those of the process)")
       ->delimiter(',')

@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from dev_cluster import wait_until
+from repository import BLOCKNAT
 from sim_runner import SCENARIO_DIRECTORY, run_scenario, start_scenario
 
 SMOKE_SCENARIO = SCENARIO_DIRECTORY / "smoke.yaml"
@@ -72,6 +73,14 @@ def test_heavy_run_is_pinned_by_default():
     finally:
         process.terminate()
         process.communicate(timeout=30)
+
+
+@pytest.mark.parametrize("role", ["agent", "border", "controller"])
+def test_only_the_test_program_has_fault_injection(role):
+    for suffix, is_expected in (("", False), ("-sim", True)):
+        program = pathlib.Path(BLOCKNAT).with_name(f"blocknat-{role}{suffix}")
+        assert ("--link-faults" in subprocess.check_output([program, "--help"], text=True)) == is_expected
+        assert (b"not a link fault file" in program.read_bytes()) == is_expected
 
 
 def test_unknown_key_exits_with_status_2(tmp_path):

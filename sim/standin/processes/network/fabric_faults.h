@@ -4,7 +4,7 @@
 #include <span>
 #include <string>
 
-#include "io/link_faults.h"
+#include "io/fault_injection/rule_file.h"
 
 namespace blocknat::sim {
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "io/link_faults.h"
+#include "io/fault_injection/rule_file.h"
 #include "launcher/local_cluster.h"
 #include "sim/standin/processes/network/fabric_faults.h"
 #include "sim/standin/processes/run_context.h"

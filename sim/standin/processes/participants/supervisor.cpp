@@ -138,12 +138,22 @@ Status attach_to_namespace(const RunContext& context, NodeSpec& node,
   return {};
 }
 
+bool needs_test_programs(const RunContext& context) {
+  return context.settings.hosts_per_process > 1 ||
+         std::ranges::any_of(context.plan.scenario.faults, [](const Fault& fault) {
+           return fault.action == FaultAction::Partition ||
+                  fault.action == FaultAction::DropUpdates ||
+                  fault.action == FaultAction::DropPackets;
+         });
+}
+
 Result<launcher::ClusterOptions> make_cluster_options(
     const RunContext& context, std::vector<dev::NetworkNamespace>& namespaces) {
   const Layout& layout = context.layout;
   launcher::ClusterOptions options;
   options.directory = context.settings.work_directory;
   options.authority_directory = get_authority_directory(context.settings.credentials_directory);
+  options.uses_test_programs = needs_test_programs(context);
   options.program_directory = context.settings.daemon_directory;
   for (const auto* nodes : {&layout.controllers, &layout.borders, &layout.agents}) {
     options.nodes.insert(options.nodes.end(), nodes->begin(), nodes->end());
