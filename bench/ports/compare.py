@@ -77,7 +77,7 @@ def scrape_agents(process: psutil.Process, samples_by_agent: dict[str, list[Samp
     """Appends a scrape of each agent below `process`. Earlier scrapes are dropped until it has a flow."""
     for child in process.children(recursive=True):
         try:
-            match = re.search(r"blocknat-agent .*--metrics[ =](\S+)", " ".join(child.cmdline()))
+            match = re.search(r"blocknat-agent\S* .*--metrics[ =](\S+)", " ".join(child.cmdline()))
             if match:
                 samples = scrape_agent(match[1])
                 has_flows = samples["blocknat_agent_created_flows_total", ""] > 0

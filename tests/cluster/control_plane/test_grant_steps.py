@@ -14,7 +14,7 @@ SCENARIO_PATH = pathlib.Path(__file__).with_name("grant-load.yaml")
 GDB_SCRIPT_PATH = pathlib.Path(__file__).with_name("gdb_interrupt.py")
 
 # Only a leader enters this function, and its next entry has the grant.
-PLANNING_FUNCTION = "blocknat::controller::plan_grant"
+PLANNING_FUNCTION = "blocknat::controller::BlockAllocator::plan_grant"
 # The function that it then enters at each step, in order.
 STEPS = {
     "planned": "blocknat::controller::LogWriter::append_entry",
@@ -32,7 +32,7 @@ def list_controller_pids(work_directory):
     for path in pathlib.Path("/proc").glob("[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
             program, *arguments = path.read_bytes().split(b"\0")
-            if program.endswith(b"blocknat-controller") and bytes(work_directory) + b"/" in b" ".join(arguments):
+            if program.endswith(b"-controller-sim") and bytes(work_directory) + b"/" in b" ".join(arguments):
                 pids.append(int(path.parent.name))
     return pids
 
