@@ -1,4 +1,7 @@
-#include "agent/nat/translator.h"
+// Imports the flows that an agent of release 0.1.0 hands over.
+
+#include "agent/nat/heap_table_store.h"
+#include "agent/version1_flows.h"
 
 namespace blocknat::nat {
 namespace {
@@ -10,12 +13,17 @@ class DiscardingSink : public TranslatorSink {
 };
 
 void import_and_run(std::string_view snapshot) {
+  constexpr GatewayId kGatewayId{1};
+  const MonotonicTime start_time{1000s};
   DiscardingSink sink;
-  const MonotonicTime start_time{1s};
-  Translator translator({}, sink, start_time);
-  if (translator.import_state(snapshot, start_time)) {
+  HeapTableStore store;
+  Translator translator({}, store, sink, start_time);
+  translator.set_gateway({.id = kGatewayId}, start_time);
+  std::ignore = translator.add_vm({VmId(1), kGatewayId}, start_time);
+  translator.add_lease({LeaseId(1), kGatewayId}, start_time);
+  if (agent::import_version1_flows(snapshot, translator, start_time)) {
+    translator.handle_timeout(start_time);
     translator.handle_timeout(start_time + 3h);
-    translator.export_state(start_time + 3h);
   }
 }
 
