@@ -498,6 +498,44 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/ChangeList'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/changes/{id}/rollback:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: rollBackChange
+      summary: Restore the previous content of every resource that one request changed
+      parameters:
+        - name: until
+          in: query
+          description: Search the history from this time back.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/authority/rotate:
+    post:
+      operationId: advanceRotation
+      summary: Advance the rotation of the certificate authorities by one stage, if that is safe
+      parameters:
+        - {name: start, in: query, description: Leave the stage `stable`., schema: {type: boolean}}
+        - {name: force, in: query, description: 'Do not wait for agents, borders and clients.', schema: {type: boolean}}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Rotation'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/authority:
+    put:
+      operationId: exchangeAuthorities
+      summary: Merge the state of a rotation. Only controllers may call it.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -730,12 +768,15 @@ components:
         token: {type: string, description: Required to join.}
         public_key: {type: string, description: ECDSA P-256 in PEM format.}
         store_public_key: {type: string, description: Required from a controller.}
+        saves_authorities: {type: boolean, description: The caller saves `trusted_authorities` as its ca.crt.}
     CertificateResponse:
       type: object
       required: [certificate]
       properties:
         certificate: {type: string}
         store_certificate: {type: string}
+        trusted_authorities: {type: string, description: Empty until the first rotation.}
+        trusted_store_authorities: {type: string}
         authority_files: {type: object, description: The CA files for a joining controller.}
         bootstrap: {type: boolean, description: The joining controller is a founding member.}
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
@@ -757,6 +798,15 @@ components:
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
         time_unix_ms: {type: integer}
         certificate_validity_ms: {type: integer, description: Zero if the controller issues none.}
+        trusted_authorities: {type: string, description: Empty until the first rotation.}
+        issuer_retiring: {type: boolean, description: The caller must renew its certificate.}
+    Rotation:
+      type: object
+      required: [stage, completed_rotations, waiting_for]
+      properties:
+        stage: {enum: [stable, trusting, migrating_peers, migrating_controllers]}
+        completed_rotations: {type: integer}
+        waiting_for: {type: array, items: {type: string}}
     ClientCertificateList:
       type: object
       required: [certificates]
@@ -771,6 +821,7 @@ components:
               role: {$ref: '#/components/schemas/Role'}
               name: {type: string}
               generation: {type: integer}
+              authority_number: {type: integer, description: The number of rotations before its issuer.}
               expiry_unix_ms: {type: integer}
     BackupSummary:
       type: object
@@ -992,6 +1043,16 @@ components:
         refusals: {type: object, additionalProperties: {type: integer}}
         attachment_id: {type: integer}
         attachment_error: {type: string}
+        stale: {type: boolean, description: 'The host does not answer, so the counters are from its last report.'}
+        last_refusal:
+          type: object
+          description: Only in /v1/top.
+          required: [reason, description, age_ms, recent]
+          properties:
+            reason: {type: string}
+            description: {type: string}
+            age_ms: {type: integer}
+            recent: {type: boolean, description: Within the last minute. `sort=refused` lists such VMs first.}
         name: {type: string, description: 'With gateway and host, only in /v1/top.'}
         gateway: {type: string}
         host: {type: string}
@@ -1154,8 +1215,11 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         action: {enum: [created, updated, deleted]}
-        fields: {type: object, description: 'In a dry run, `from` and `to` of each updated field.'}
-        actor: {type: string, description: 'With time and sequence, only in /v1/changes.'}
+        fields: {type: object, description: 'In a dry run or in /v1/changes, `from` and `to` of each updated field.'}
+        actor: {type: string, description: 'With the following fields, only in /v1/changes.'}
+        id: {type: string, description: Shared by the changes of one request.}
+        old: {type: object, description: The resource before an update or a deletion.}
+        new: {type: object, description: The resource after a creation or an update.}
         time: {type: string, format: date-time}
         sequence: {type: integer}
     ChangeResult:
