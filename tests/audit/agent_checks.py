@@ -47,11 +47,11 @@ def find_paused_losses(record, flow, pause):
 
 
 def check_paused_forwarding(record, statistics):
-    """The program of a paused or dead agent that is not revoked forwards TCP and UDP flows while their borders do."""
+    """The program of a paused or dead agent that is not revoked forwards TCP and UDP while the borders do."""
     for pause in (event for event in record.get_events("stopped_agent") if event.has_fast_path):
         for flow in record.flows:
-            statistics["flows_opened_without_agent"] += (
-                flow.client in pause.clients and flow.is_established and pause.start < flow.start < flow.end < pause.end)
+            statistics["flows_opened_without_agent"] += (flow.client in pause.clients and flow.is_established
+                                                         and pause.start < flow.start < flow.end < pause.end)
             if flow.client not in pause.clients or flow.mode != Mode.LONG or flow.protocol == "icmp":
                 continue
             statistics["flows_of_paused_agents"] += flow.is_established and flow.start < pause.start < flow.end
@@ -136,7 +136,8 @@ def check_flood_limits(record, statistics):
 
 def get_transit_time(record, tag, entry_time, exit_time):
     """Excludes a pause of the packet's host or border that began after `entry_time`: it may have been read before."""
-    pauses = [(event.start, event.end) for event in record.get_events("paused_node") + record.get_events("stopped_agent")
+    pauses = [(event.start, event.end)
+              for event in record.get_events("paused_node") + record.get_events("stopped_agent")
               if entry_time < event.start and event.end < exit_time and event.node in (
                   record.packet_borders[tag] | record.get_assignments(tag.client, "host", entry_time, exit_time))]
     return get_duration_outside(entry_time, exit_time, merge_intervals(pauses))

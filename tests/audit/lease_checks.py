@@ -3,8 +3,8 @@
 import bisect
 import itertools
 
-from audit.record import get_duration_outside, group_by
-from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS
+from audit.record import Lease, get_duration_outside, group_by
+from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS, REUSE_DELAY
 
 MAX_CONVERGENCE_TIME = 10
 MAX_REPLICA_LAG = 2
@@ -65,16 +65,26 @@ def check_border_exits(record, statistics):
 
 
 def check_block_reuse(record, statistics):
-    """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired."""
-    expiry_times = {}  # {block: {client: the end of its last hold}}
+    """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired.
+
+    After a revocation, TCP needs to wait only for REUSE_DELAY after the previous owner's last packet.
+    """
+    blocks = {}  # {block: {client: (the time of its last packet, the end of its last hold)}}
     for binding in record.bindings:
         client, (address, port) = binding.flow_id[0], binding.endpoint
-        owners = expiry_times.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
+        owners = blocks.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
         for previous in owners.keys() - {client}:
-            statistics["blocks_reused_by_another_vm"] += 1
-            if (remaining := owners.pop(previous) - binding.first_arrival) > 0:
+            last_use_time, expiry_time = owners[previous]
+            if binding.protocol == "tcp" and any(start < binding.first_arrival and last_use_time < end + REUSE_DELAY
+                                                 for start, end in record.get_client_intervals("disruption", previous)):
+                expiry_time = last_use_time + REUSE_DELAY
+            else:
+                del owners[previous]
+                statistics["blocks_reused_by_another_vm"] += 1
+            if (remaining := expiry_time - binding.first_arrival) > 0:
                 yield binding.first_arrival, f"a block of client {previous} was used {remaining:.3f}s early: {binding}"
-        owners[client] = max(owners.get(client, 0), binding.get_expiry_time())
+        last_use_time, expiry_time = owners.get(client, (0, 0))
+        owners[client] = max(last_use_time, binding.last_departure), max(expiry_time, binding.get_expiry_time())
 
 
 def check_lease_uniqueness(record, statistics):
@@ -113,26 +123,38 @@ def check_lease_history(record, statistics):
 
 
 def find_lease_ends(record):
-    """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first."""
-    ends = {}
+    """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first.
+
+    It omits a lease that another one on the same host replaced: a VM may get its own block back at once.
+    """
+    ends, replaced_leases = {}, set()
     for node in CONTROLLERS:
         for previous, current in itertools.pairwise(record.snapshots[node]):
-            removed = previous.leases - current.leases
-            changed_ids = {lease.id for lease in current.leases - previous.leases}
+            removed, added = previous.leases - current.leases, current.leases - previous.leases
+            changed_ids = {lease.id for lease in added}
             for lease in (lease._replace(state="free") for lease in removed if lease.id not in changed_ids):
+                if any(other[1:5] == lease[1:5] for other in added):
+                    replaced_leases.add(lease)
                 if lease not in ends or current.end < ends[lease][1]:
                     ends[lease] = previous.start, current.end
-    return ends
+    return {lease: times for lease, times in ends.items() if lease not in replaced_leases}
 
 
 def check_lease_ends(record, statistics):
-    """P3, S6: a lease stays in the committed map until the flows and holds that it has carried have expired."""
+    """P3, S6, S7: a lease stays in the committed map until the flows and holds that it has carried have expired.
+
+    A revoked one stays for REUSE_DELAY after its last packet. The probation of the next lease covers the rest.
+    """
     bindings = group_by(record.bindings, lambda binding: binding.endpoint)
+    revoked_ids = {row[0] for event in record.get_events("leases") for row in event.added
+                   if Lease(*row).state != "leased"}
     for lease, (last_seen, first_missed) in find_lease_ends(record).items():
         statistics["ended_leases"] += 1
         for port in range(lease.first_port, lease.first_port + lease.port_count):
             for binding in bindings[lease.address, port]:
-                if binding.first_arrival < last_seen - MAX_REPLICA_LAG and first_missed < binding.get_expiry_time():
+                is_revoked = lease.id in revoked_ids
+                expiry_time = binding.last_departure + REUSE_DELAY if is_revoked else binding.get_expiry_time()
+                if binding.first_arrival < last_seen - MAX_REPLICA_LAG and first_missed < expiry_time:
                     yield first_missed, f"{lease} ended before the hold of {binding}"
 
 

@@ -189,6 +189,13 @@ class RecordBuilder:
     def add_lease_end(self, time):
         return self.add_leases(CONTROLLERS[0], time, [], [LEASE])
 
+    def add_revocation(self, end_time):
+        """LEASE carries a last packet at 103, and is then quarantined until `end_time`."""
+        quarantined = LEASE._replace(state="quarantined")
+        self.add_request(1, 2000, (PUBLIC_ADDRESS, 1024), 103, tag=build_tag(Kind.REQUEST))
+        self.add_leases(CONTROLLERS[0], 103.2, [quarantined], [LEASE])
+        return self.add_leases(CONTROLLERS[0], end_time, [], [quarantined])
+
     def add_delayed_reply(self, delay):
         public = (PUBLIC_ADDRESS, 1024)
         self.add_request(1, 2000, public, 101, tag=build_tag(Kind.REQUEST))

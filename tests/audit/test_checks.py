@@ -140,6 +140,13 @@ VIOLATIONS = {
     "floor_missing_after_quarantine": ("check_floors", lambda builder: builder.add_late_refusal("host-2")),
     "border_diverges_again": ("check_convergence", lambda builder: builder.add_repair(2).add_divergence()),
     "lease_ends_before_hold": ("check_lease_ends", lambda builder: builder.add_lease_end(103.8)),
+    "short_quarantine": ("check_lease_ends", lambda builder: builder.add_revocation(104.8)),
+    "tcp_in_released_block": ("check_block_reuse", lambda builder: builder.add_flow(2, 2002, 1080, 103.9, "tcp")),
+    "early_tcp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_event(
+        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 101.9, "tcp")),
+    "early_udp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_event(
+        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp").add_flow(
+        2, 2003, 1081, 103.9)),
     "flow_log_loss_on_another_host": ("check_flow_log", lambda builder: builder.add_flow(
         1, 2002, 1026, 100, logged_client=2).add_event("dead_node", node="host-2", clients=[2], start=101, end=102)),
     "port_above_limit": ("check_port_limit", lambda builder: builder.add_limited_flow(101.9)),
@@ -214,6 +221,9 @@ PERMITTED_CHANGES = {
     "timeout_during_own_fault": lambda builder: builder.add_timeout().add_event(
         "disruption", clients=[1], start=99, end=102.1),
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
+    "quarantine": lambda builder: builder.add_revocation(105),
+    "tcp_in_revoked_block": lambda builder: builder.add_event(
+        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp"),
     "lease_ends_after_hold": lambda builder: builder.add_lease_end(104),
     "port_bound_before_limit": lambda builder: builder.add_limited_flow(101.5).add_lost_request(2002, 100.5),
     "port_after_timeout_at_limit": lambda builder: builder.add_limited_flow(102.1),
