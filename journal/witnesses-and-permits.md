@@ -61,6 +61,12 @@ Wrong guess: that the witnesses would have to promise epochs, and forget them on
 commit after their acknowledgement is enough (`WEAK_REDUCE_WITHOUT_CONFIRMATION`), since a cold start asks
 them only after it has stopped a majority of the members.
 
+## Room for direct egress
+
+A host that bypasses the borders needs a permit from one that forwards. After the second round no such border
+lacks the fence, so one more wait of that permit's length is enough (`DIRECT_EGRESS`, and
+`WEAK_NO_EGRESS_WAIT` without it). The host's permit then need not be limited by its issuer's.
+
 ## Model size
 
 With each answer as a step, two borders and two hosts did not finish in 25 s. Markers only increase and a

@@ -14,6 +14,9 @@
  * markers only increase, so a quorum is read in one step, at the time of the request. Any step may
  * be delayed without bound, which covers pauses, partitions and lost messages.
  *
+ * DIRECT_EGRESS adds a rule that is not built: host A may bypass the borders under a permit from one
+ * that lacks the fence. The leader waits that permit out after the second round.
+ *
  * Each WEAK_* macro removes one rule. tests/models/test_border_permits.py lists the configurations.
  */
 
@@ -74,6 +77,7 @@
 #define COLLECTING 1
 #define WAITING 2
 #define CONFIRMING 3
+#define DRAINING 4
 byte head = GRANTED;
 byte phase;
 byte reported;        /* Borders that reported `head` as durable in round one. */
@@ -91,6 +95,8 @@ byte early_permits;
 byte marker[HOSTS] = GRANTED;
 byte contacts = ALL_HOSTS;  /* Witnesses that have recently heard a forwarding border. */
 byte early_contacts;
+bool has_egress_permit;
+bool is_egress_permit_early;
 
 byte old_disks_left = OLD_DISKS;
 
@@ -183,6 +189,10 @@ end:
   :: d_step { IS_ATTESTED(ALL_HOSTS) && (HAS(caught_up, self) || DISK_COUNT >= MIN_DISK_COUNT) -> renew_permit() }
   :: d_step { IS_ATTESTED(contacts) -> renew_permit() }
   :: d_step { HAS(caught_up, self) && COUNT_PEERS(PEER_ATTESTS) >= PEER_QUORUM -> renew_permit() }
+#ifdef DIRECT_EGRESS
+  :: d_step { IS_FORWARDING(self) && applied[self] < FENCED ->
+       has_egress_permit = true; is_egress_permit_early = false }
+#endif
 #ifdef WEAK_PERMIT_FROM_ANSWER
   /* The answer to an early request arrives during the wait. */
   :: d_step { HAS(early_permits, self) -> renew_permit() }
@@ -259,7 +269,12 @@ end:
        index = 0;
        start_second_round() }
 
+#if defined(DIRECT_EGRESS) && !defined(WEAK_NO_EGRESS_WAIT)
+  :: d_step { phase == CONFIRMING && awaited == 0 -> phase = DRAINING; is_egress_permit_early = true }
+  :: d_step { phase == DRAINING -> has_egress_permit = !is_egress_permit_early; head++; end_rounds() }
+#else
   :: d_step { phase == CONFIRMING && awaited == 0 -> head++; end_rounds() }
+#endif
   /* A new leader, or one that sees a new boot ID, starts again. */
   :: d_step { phase != IDLE -> end_rounds() }
   od
@@ -269,5 +284,6 @@ end:
 
 active proctype monitor() {
 end:
-  atomic { head == REGRANTED && (IS_STALE(0) || IS_STALE(1) || IS_STALE(2)) -> assert(head != REGRANTED) }
+  atomic { head == REGRANTED && (IS_STALE(0) || IS_STALE(1) || IS_STALE(2) || has_egress_permit) ->
+           assert(head != REGRANTED) }
 }

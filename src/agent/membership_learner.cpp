@@ -9,6 +9,7 @@ namespace blocknat::agent {
 namespace {
 
 constexpr Duration kMinQueryInterval = 200ms;
+constexpr std::size_t kMaxMemberCount = 256;
 
 }  // namespace
 
@@ -34,7 +35,8 @@ void MembershipLearner::handle_probe_reply(Ipv4Address source, const tunnel::Pro
 }
 
 std::optional<proto::HostConfig> MembershipLearner::add_member(const tunnel::BorderMember& member) {
-  if (member.revision <= revision_) {
+  if (member.revision <= revision_ || member.member_count == 0 ||
+      member.member_count > kMaxMemberCount) {
     return std::nullopt;
   }
   if (std::exchange(pending_revision_, member.revision) != member.revision) {

@@ -35,7 +35,8 @@ struct TestBorder final : BorderOutputs {
 class BorderTier {
  public:
   /// Returns once every border has caught up with a log that leases kBlock to host 1.
-  explicit BorderTier(std::size_t border_count) : log(border_count, 2), borders(border_count) {
+  explicit BorderTier(std::size_t border_count, std::uint32_t host_count = 2)
+      : log(border_count, host_count), borders(border_count) {
     log.grant_blocks(HostId(1), {kBlock});
     restart_all_borders();
     run_for(1s);
@@ -80,6 +81,9 @@ class BorderTier {
   std::deque<TestBorder> borders;
   MonotonicTime time{100s};
   bool is_controller_up = true;
+  /// The hosts with IDs up to this one answer witness queries, with the log's marker.
+  std::uint32_t running_witness_count = 0;
+  Duration witness_contact_age{};
 
  private:
   void step_border(TestBorder& border) const {
@@ -89,6 +93,7 @@ class BorderTier {
       core.get_shared_state().record_echo(HostId(1));
     }
     core.get_shared_state().finish_echo_round();
+    answer_witness_queries(core.get_shared_state().get_witness_mailbox());
     if (time >= core.get_next_deadline()) {
       core.handle_timeout(time);
     }
@@ -104,6 +109,19 @@ class BorderTier {
       *update.mutable_confirmed_head() = update.head();
       update.set_confirmed_boot_id(border.last_report.boot_id());
       BLOCKNAT_CHECK(core.handle_update(update, time).has_value());
+    }
+  }
+
+  void answer_witness_queries(WitnessMailbox& mailbox) const {
+    const Revision marker = from_proto(log.get_state().get_witness_marker().position());
+    for (const auto& [destination, query] : mailbox.take_queries()) {
+      if (query.host_id.get_value() <= running_witness_count) {
+        mailbox.post_reply({destination.address,
+                            {.host_id = query.host_id,
+                             .token = query.token,
+                             .marker = marker.get_position(),
+                             .contact_age = witness_contact_age}});
+      }
     }
   }
 

@@ -99,6 +99,20 @@ class TestLog {
     append_record(record);
   }
 
+  /// Appends a settled marker whose witnesses are the first `witness_count` hosts.
+  void set_witnesses(std::uint32_t witness_count) {
+    proto::LogRecord record;
+    proto::WitnessMarker& marker = *record.mutable_witness_marker();
+    *marker.mutable_position() = to_proto({epoch_, state_.get_revision().sequence + 1});
+    marker.set_settled(true);
+    for (std::uint32_t uid = 1; uid <= witness_count; ++uid) {
+      proto::Witness& witness = *marker.add_witnesses();
+      witness.set_host_id(uid);
+      witness.set_underlay_address(get_host_underlay(HostId(uid)).address.get_value());
+    }
+    append_record(record);
+  }
+
   void start_epoch() {
     ++epoch_;
     proto::LogRecord record;

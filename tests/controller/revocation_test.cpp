@@ -131,12 +131,11 @@ TEST_F(RevocationTest, BorderRestartBetweenRoundsStartsAgain) {
   EXPECT_EQ(get_fencing_count(), 2);
 }
 
-TEST_F(RevocationTest, SilentBorderBlocksFenceUntilConfirmedDown) {
+TEST_F(RevocationTest, ConfirmDownEndsTheWaitForASilentBorder) {
   borders[0].is_connected = false;
   restart_agent(0, /*proves_predecessor_dead=*/false);
   run_for(3 * kHostTimeout);
   EXPECT_EQ(get_fencing_count(), 2);
-  EXPECT_TRUE(has_alert("FenceBlocked"));
   EXPECT_TRUE(lease_blocks(1, 3));
   EXPECT_FALSE(confirm_down({"border-1"}).has_value());
   EXPECT_TRUE(confirm_down({"border-0"}).has_value());

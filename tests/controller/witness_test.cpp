@@ -63,6 +63,16 @@ TEST_F(WitnessTest, BorderRestartDuringTheWaitStartsItAgain) {
   EXPECT_TRUE(is_fence_complete_after(3s));
 }
 
+TEST_F(WitnessTest, AlertsIfRestartsKeepPostponingTheWait) {
+  borders[0].is_connected = false;
+  restart_agent(0, /*proves_predecessor_dead=*/false);
+  for (int count = 0; count < 7; ++count) {
+    restart_border_empty(1);
+    run_for(kPermitWait / 2);
+  }
+  EXPECT_TRUE(has_alert("FenceBlocked"));
+}
+
 TEST_F(WitnessTest, FenceWithEveryBorderWaitsOutTheWitnesses) {
   disconnect_witnesses();
   restart_agent(0, /*proves_predecessor_dead=*/false);

@@ -46,6 +46,8 @@ Bytes convert_to_frames(Bytes input) {
     const LeaseId lease_id(record.port_number >> 2U & 3U);
     if ((record.port_number & 16U) != 0) {
       tunnel::append_control(bundler, {}, tunnel::Probe{.host_id = host_id});
+      tunnel::append_control(bundler, {}, tunnel::MembershipQuery{host_id});
+      tunnel::append_control(bundler, {}, tunnel::WitnessReply{.host_id = host_id});
     }
     if ((record.port_number & 128U) != 0) {
       const Endpoint silent_border = get_border_underlay(record.port_number >> 8U & 3U);

@@ -12,6 +12,7 @@ STALE_BORDER = "assertion violated (head!=5)"
     "BORDERS=1 HOSTS=3 REPLACE_WITNESS",
     "BORDERS=2 HOSTS=2 REPLACE_WITNESS",
     "BORDERS=3 HOSTS=2",
+    "BORDERS=3 HOSTS=1 DIRECT_EGRESS",
 ])
 def test_no_border_forwards_a_fenced_lease_after_the_regrant(macros, tmp_path):
     assert find_violation(MODEL, macros, tmp_path) is None
@@ -25,6 +26,7 @@ def test_no_border_forwards_a_fenced_lease_after_the_regrant(macros, tmp_path):
     "HOSTS=1 WEAK_IGNORE_BOOT_ID",
     "HOSTS=1 WEAK_SKIP_TWO_THIRDS",
     "HOSTS=1 WEAK_SKIP_WITHOUT_WITNESSES",
+    "BORDERS=1 HOSTS=1 DIRECT_EGRESS WEAK_NO_EGRESS_WAIT",
     "BORDERS=1 HOSTS=1 WEAK_ATTEST_BEFORE_REGISTRATION",
     "BORDERS=1 HOSTS=1 WEAK_LONE_DISK_WITHOUT_CONTACT",
     "BORDERS=1 HOSTS=1 WEAK_CONTACT_WITH_ANY_BORDER",

@@ -245,8 +245,10 @@ bool FenceBarrier::may_power_off(const proto::Border& border, MonotonicTime curr
 }
 
 std::optional<Alert> FenceBarrier::get_alert(MonotonicTime current_time) const {
-  if (!waiting_time_ || current_time - *waiting_time_ < kAlertDelay || missing_borders_.empty() ||
-      (rounds_ && rounds_->permit_wait)) {
+  // A wait for permits is expected, unless restarts keep starting it again.
+  const Duration alert_delay =
+      rounds_ && rounds_->permit_wait ? 3 * get_permit_wait(options_.permit_duration) : kAlertDelay;
+  if (!waiting_time_ || current_time - *waiting_time_ < alert_delay || missing_borders_.empty()) {
     return std::nullopt;
   }
   return Alert{

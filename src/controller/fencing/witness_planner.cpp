@@ -77,6 +77,11 @@ void WitnessPlanner::plan_witnesses(MonotonicTime current_time) {
 std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime current_time) const {
   const auto& hosts = view_.get_state().get_resources().get_hosts();
   const bool can_detect_silence = observation_timer_.has_held_for(kWitnessTimeout, current_time);
+  // A new cluster does not wait for the borders' reports: one of them may fail before it has a
+  // marker.
+  const auto reaches_borders = [&](const HostRecord& record, Duration timeout) {
+    return !can_detect_silence || is_recent(record.border_report_time, timeout, current_time);
+  };
   std::vector<proto::Witness> witnesses;
   for (const proto::Witness& witness : get_marker().witnesses()) {
     const proto::Host* host = hosts.find_by_uid(witness.host_id());
@@ -84,9 +89,7 @@ std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime curre
     const bool is_downgraded = record.applied_revision != Revision() &&
                                !has_feature(record.node_version.features(), Feature::Witnesses);
     if (host != nullptr && host->underlay_address() == witness.underlay_address() &&
-        !is_downgraded &&
-        (!can_detect_silence ||
-         is_recent(record.border_report_time, kWitnessTimeout, current_time))) {
+        !is_downgraded && reaches_borders(record, kWitnessTimeout)) {
       witnesses.push_back(witness);
     }
   }
@@ -98,7 +101,7 @@ std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime curre
     const HostRecord& record = view_.hosts.get_record(HostId(host.uid()));
     if (has_feature(record.node_version.features(), Feature::Witnesses) &&
         is_recent(record.report_time, kCandidateTimeout, current_time) &&
-        is_recent(record.border_report_time, kCandidateTimeout, current_time) &&
+        reaches_borders(record, kCandidateTimeout) &&
         std::ranges::count(witnesses, host.uid(), &proto::Witness::host_id) == 0) {
       candidates.push_back(&host);
     }

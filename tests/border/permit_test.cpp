@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include "tests/border/border_tier.h"
+
+namespace blocknat::border {
+namespace {
+
+/// Three borders and three witnesses. The controller is down.
+class PermitTest : public testing::Test, protected BorderTier {
+ protected:
+  PermitTest() : BorderTier(3, 3) {
+    running_witness_count = 3;
+    log.set_witnesses(3);
+    run_for(1s);
+    is_controller_up = false;
+  }
+};
+
+TEST_F(PermitTest, OnePeerOrTwoWitnessesRenewIt) {
+  running_witness_count = 0;
+  borders[2].core.reset();
+  run_for(2 * kPermitDuration);
+  EXPECT_TRUE(borders[0].is_mirror_forwarding);
+
+  running_witness_count = 2;
+  borders[1].core.reset();
+  run_for(2 * kPermitDuration);
+  EXPECT_TRUE(borders[0].is_mirror_forwarding);
+}
+
+TEST_F(PermitTest, ExpiresWithoutAQuorumAndReturnsWithOne) {
+  running_witness_count = 1;
+  borders[0].reaches_peers = false;
+  run_for(kPermitDuration - 1s);
+  EXPECT_TRUE(borders[0].is_mirror_forwarding);
+  run_for(1100ms);
+  EXPECT_FALSE(borders[0].is_mirror_forwarding);
+
+  borders[0].reaches_peers = true;
+  run_for(1s);
+  EXPECT_TRUE(borders[0].is_mirror_forwarding);
+}
+
+TEST_F(PermitTest, WitnessesWithALaterMarkerDoNotRenewIt) {
+  borders[0].reaches_peers = false;
+  log.set_witnesses(3);
+  run_for(kPermitDuration + 100ms);
+  EXPECT_FALSE(borders[0].is_mirror_forwarding);
+}
+
+TEST_F(PermitTest, WitnessesWithoutContactNeedASecondDisk) {
+  witness_contact_age = kPermitDuration;
+  borders[1].core.reset();
+  borders[2].core.reset();
+  restart_border(0);
+  run_for(2s);
+  EXPECT_FALSE(get_core(0).is_forwarding());
+
+  restart_border(1);
+  run_for(1s);
+  EXPECT_TRUE(is_forwarding_at_head(0));
+  EXPECT_EQ(get_core(0).get_catch_up_source(), CatchUpSource::Witnesses);
+}
+
+TEST_F(PermitTest, WitnessesWithContactExcuseAGrantThatNoDiskHas) {
+  log.grant_blocks(HostId(2), {{kPublicAddress, 2048}});
+  borders[1].core.reset();
+  borders[2].core.reset();
+  restart_border(0);
+  get_core(0).get_shared_state().record_probe(
+      {.host_id = HostId(2), .revision = log.get_state().get_revision().get_position()});
+  run_for(1s);
+  EXPECT_TRUE(get_core(0).is_forwarding());
+}
+
+}  // namespace
+}  // namespace blocknat::border
