@@ -41,6 +41,20 @@ TEST_F(PermitTest, ExpiresWithoutAQuorumAndReturnsWithOne) {
   EXPECT_TRUE(borders[0].is_mirror_forwarding);
 }
 
+TEST_F(PermitTest, ExpiredBorderThatStartedEmptyCountsAsADisk) {
+  running_witness_count = 0;
+  borders[1].core.reset();
+  borders[2].core.reset();
+  run_for(kPermitDuration + 1s);
+  ASSERT_FALSE(get_core(0).is_forwarding());
+
+  restart_border(1);
+  restart_border(2);
+  run_for(1s);
+  EXPECT_TRUE(is_forwarding_at_head(0));
+  EXPECT_TRUE(is_forwarding_at_head(1));
+}
+
 TEST_F(PermitTest, WitnessesWithALaterMarkerDoNotRenewIt) {
   borders[0].reaches_peers = false;
   log.set_witnesses(3);
