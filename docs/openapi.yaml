@@ -536,6 +536,32 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/suspend:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: suspendVm
+      summary: End a VM's flows, and refuse new ones
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/resume:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: resumeVm
+      summary: Let a suspended VM connect again
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -891,6 +917,17 @@ components:
         udp_timeout: {$ref: '#/components/schemas/Duration', default: 120s}
         icmp_timeout: {$ref: '#/components/schemas/Duration', default: 60s}
         flow_log: {type: boolean, default: false}
+        denied_destinations:
+          type: array
+          maxItems: 64
+          items:
+            type: object
+            additionalProperties: false
+            minProperties: 1
+            properties:
+              address: {type: string, description: An address or a prefix., default: 0.0.0.0/0}
+              protocol: {enum: [any, tcp, udp, icmp], default: any}
+              ports: {type: [integer, string], examples: [25, 135-139]}
         status: {$ref: '#/components/schemas/GatewayStatus', readOnly: true}
     Vm:
       type: object
@@ -1043,6 +1080,7 @@ components:
         refusals: {type: object, additionalProperties: {type: integer}}
         attachment_id: {type: integer}
         attachment_error: {type: string}
+        suspended: {type: boolean}
         stale: {type: boolean, description: 'The host does not answer, so the counters are from its last report.'}
         last_refusal:
           type: object

@@ -4,6 +4,7 @@
 #include "base/default_ports.h"
 #include "base/prefix.h"
 #include "base/time.h"
+#include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
 #include "state/resources/defaults.h"
@@ -141,7 +142,8 @@ void add_addresses(const ConfigNode& node, proto::Gateway& gateway) {
 }
 
 proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied_name) {
-  static const Keys kKeys = add_metadata_keys(add_option_keys({"tenant", "addresses"}));
+  static const Keys kKeys =
+      add_metadata_keys(add_option_keys({"tenant", "addresses", "denied_destinations"}));
   node.check_keys(kKeys);
   proto::Gateway gateway = make_default_gateway();
   decode_metadata(node, implied_name, gateway);
@@ -149,6 +151,9 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
   gateway.set_tenant(tenant == nullptr ? gateway.name() : tenant->as_string());
   for (const ConfigNode& address : node.at("addresses").get_items()) {
     add_addresses(address, gateway);
+  }
+  for (const ConfigNode& rule : get_optional_items(node, "denied_destinations")) {
+    *gateway.add_denied_destinations() = decode_destination_rule(rule);
   }
   override_gateway_options(node, gateway);
   check_resource(node, gateway);

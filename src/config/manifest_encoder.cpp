@@ -2,6 +2,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
 #include "state/resources/resource_kind.h"
@@ -81,6 +82,12 @@ json::object encode_resource(const proto::Gateway& gateway) {
                              : json::value(format_milliseconds(value));
   }
   object["flow_log"] = gateway.flow_log();
+  if (!gateway.denied_destinations().empty()) {
+    json::array& rules = object["denied_destinations"].emplace_array();
+    for (const proto::DestinationRule& rule : gateway.denied_destinations()) {
+      rules.emplace_back(encode_destination_rule(rule));
+    }
+  }
   return object;
 }
 

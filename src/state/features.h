@@ -19,6 +19,8 @@ enum class Feature : std::uint8_t {
   EarlyReclaim = 1,
   /// Hosts attest fences, borders forward under a permit, and a fence skips silent borders.
   Witnesses = 2,
+  /// Agents enforce Vm.suspended, Vm.additional_prefixes and Gateway.denied_destinations.
+  VmPolicy = 8,
 };
 
 struct FeatureDefinition {
@@ -34,6 +36,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::VmLeases, .name = "vm_leases"},
     {.feature = Feature::EarlyReclaim, .name = "early_reclaim", .concerns_borders = true},
     {.feature = Feature::Witnesses, .name = "witnesses", .concerns_borders = true},
+    {.feature = Feature::VmPolicy, .name = "vm_policy", .concerns_agents = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {

@@ -66,6 +66,23 @@ TEST(ManifestTest, ValidatesAdditionalPrefixes) {
   EXPECT_THAT(get_error(make_vm(prefixes)), HasSubstr("17 prefixes exceed the limit of 16"));
 }
 
+TEST(ManifestTest, DecodesAndEncodesDeniedDestinations) {
+  const auto make_manifest = [](const std::string& rules) {
+    return "gateways: [{name: a, addresses: [], denied_destinations: [" + rules + "]}]";
+  };
+  const auto request = parse_valid_manifest(make_manifest(
+      "{protocol: TCP, ports: 25}, {address: 1.0.0.0/8}, {address: 1.2.3.4, ports: 135-139}"));
+  EXPECT_EQ(
+      boost::json::serialize(encode_resource(request.gateways(0)).at("denied_destinations")),
+      R"([{"address":"0.0.0.0/0","protocol":"tcp","ports":25},{"address":"1.0.0.0/8","protocol":"any"},)"
+      R"({"address":"1.2.3.4/32","protocol":"any","ports":"135-139"}])");
+  for (const char* rule :
+       {"{}", "{ports: 0}", "{ports: 65536}", "{ports: 9-8}", "{ports: 8-}", "{ports: [25]}",
+        "{protocol: icmp, ports: 1}", "{protocol: gre}", "{port: 25}", "{address: 1.0.0.1/8}"}) {
+    EXPECT_THAT(get_error(make_manifest(rule)), HasSubstr("denied_destinations[0]")) << rule;
+  }
+}
+
 TEST(ManifestTest, RoundTripsThroughJson) {
   const auto request = parse_valid_manifest(
       std::string(kSampleRegion) +

@@ -1,4 +1,4 @@
-// `border drain|undrain|confirm-down` and `address drain|undrain`.
+// `border drain|undrain|confirm-down`, `address drain|undrain` and `vm suspend|resume`.
 
 #include <boost/json/serialize.hpp>
 
@@ -13,9 +13,9 @@ namespace {
 namespace json = boost::json;
 
 /// Makes `command` post to /v1/COLLECTION/TARGET/VERB. Returns its query parameters.
-std::map<std::string, std::string>& bind_drain_command(CLI::App& command,
-                                                       const GlobalOptions& options,
-                                                       std::string_view collection) {
+std::map<std::string, std::string>& bind_verb_command(CLI::App& command,
+                                                      const GlobalOptions& options,
+                                                      std::string_view collection) {
   auto query = std::make_shared<Query>();
   const std::string target_kind = command.get_parent()->get_name();
   command.add_option(target_kind, query->name, "The " + target_kind)->required();
@@ -50,22 +50,28 @@ void add_confirm_down_command(CLI::App& group, const GlobalOptions& options) {
 void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& border =
       *app.add_subcommand("border", "Take borders out of service and back")->require_subcommand(1);
-  bind_drain_command(*border.add_subcommand("drain", "Move all traffic to the other borders"),
-                     options, "borders");
-  bind_drain_command(*border.add_subcommand("undrain", "Return a drained border to service"),
-                     options, "borders");
+  bind_verb_command(*border.add_subcommand("drain", "Move all traffic to the other borders"),
+                    options, "borders");
+  bind_verb_command(*border.add_subcommand("undrain", "Return a drained border to service"),
+                    options, "borders");
   add_confirm_down_command(border, options);
+
+  CLI::App& vm = *app.add_subcommand("vm", "Cut a VM off from the internet")->require_subcommand(1);
+  bind_verb_command(*vm.add_subcommand("suspend", "End the VM's flows, and refuse new ones"),
+                    options, "vms");
+  bind_verb_command(*vm.add_subcommand("resume", "Let a suspended VM connect again"), options,
+                    "vms");
 
   CLI::App& address =
       *app.add_subcommand("address", "Retire public addresses")->require_subcommand(1);
   CLI::App& drain = *address.add_subcommand(
       "drain", "Stop new flows on an address, and remove it from its gateway when it is idle");
-  auto& parameters = bind_drain_command(drain, options, "addresses");
+  auto& parameters = bind_verb_command(drain, options, "addresses");
   drain.add_option(
       "--deadline", parameters["deadline"],
       "When to cut the remaining flows: a duration or an RFC 3339 time (default: never)");
-  bind_drain_command(*address.add_subcommand("undrain", "Cancel the drain of an address"), options,
-                     "addresses");
+  bind_verb_command(*address.add_subcommand("undrain", "Cancel the drain of an address"), options,
+                    "addresses");
 }
 
 }  // namespace blocknat::cli

@@ -54,6 +54,7 @@ const std::vector<Column>& get_columns(const std::string& collection) {
         {"INTERFACE", "/interface"},
         {"FLOWS", "/status/live_flows"},
         {"REFUSED", "/status/refused"},
+        {"SUSPENDED", "/status/suspended"},
         {"STALE", "/status/stale"}}},
       {"leases",
        {{"ID", "/id"},

@@ -23,6 +23,12 @@ json::object encode_comparable_fields(const proto::Border& border) {
   return fields;
 }
 
+json::object encode_comparable_fields(const proto::Vm& vm) {
+  json::object fields = config::encode_resource(vm);
+  fields["suspended"] = vm.suspended();
+  return fields;
+}
+
 json::object encode_comparable_fields(const proto::Gateway& gateway) {
   json::object fields = config::encode_resource(gateway);
   json::object& drains = fields["draining_addresses"].emplace_object();

@@ -9,6 +9,7 @@
 #include "api/router.h"
 #include "api/status/status_encoding.h"
 #include "io/clock.h"
+#include "state/features.h"
 #include "state/resources/access_scope.h"
 #include "state/resources/apply_planner.h"
 
@@ -34,10 +35,16 @@ bool changes_infrastructure(const proto::ApplyRequest& request) {
          std::any_of(request.deletions().begin(), request.deletions().end(), is_node);
 }
 
+bool needs_vm_policy(const proto::ApplyRequest& request) {
+  return std::ranges::any_of(request.vm_suspensions(), &proto::VmSuspension::suspended) ||
+         std::ranges::any_of(request.gateways(), &proto::Gateway::denied_destinations_size) ||
+         std::ranges::any_of(request.vms(), &proto::Vm::additional_prefixes_size);
+}
+
 std::size_t count_declarations(const proto::ApplyRequest& request) {
   return (request.has_settings() ? 1 : 0) + request.borders_size() + request.hosts_size() +
          request.gateways_size() + request.vms_size() + request.border_drains_size() +
-         request.address_drains_size();
+         request.address_drains_size() + request.vm_suspensions_size();
 }
 
 /// Such a request cuts no flow, so it needs no preview.
@@ -47,8 +54,8 @@ bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequ
       return table.find_by_name(resource.name()) != nullptr;
     });
   };
-  return !request.prune() && request.deletions().empty() && request.address_drains().empty() &&
-         are_new(request.hosts(), resources.get_hosts()) &&
+  return !request.prune() && request.deletions().empty() && request.vm_suspensions().empty() &&
+         request.address_drains().empty() && are_new(request.hosts(), resources.get_hosts()) &&
          are_new(request.gateways(), resources.get_gateways()) &&
          are_new(request.vms(), resources.get_vms());
 }
@@ -73,6 +80,7 @@ ErrorCode get_error_code(proto::ApplyError::Code code) {
 struct ChangeOptions {
   PeerIdentity actor;
   proto::AccessScope scope;
+  std::uint64_t enabled_features = 0;
   bool is_dry_run = false;
   bool is_confirmed = false;
   Duration wait{};
@@ -98,6 +106,12 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
     return tl::make_unexpected(
         make_error_response(ErrorCode::Forbidden,
                             "only the role admin may prune, or change settings, borders or hosts"));
+  }
+  if (!has_feature(options.enabled_features, Feature::VmPolicy) && needs_vm_policy(*decoded)) {
+    return tl::make_unexpected(
+        make_error_response(ErrorCode::Conflict,
+                            "a suspension, denied_destinations and additional_prefixes need the "
+                            "feature vm_policy: upgrade the nodes that `blocknat status` names"));
   }
   PreparedChange change{.request = std::move(*decoded)};
   if (!is_unlimited(options.scope)) {
@@ -260,11 +274,13 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
 };
 
 void ChangeProcessor::start_change(Request& request, Decoder decode, const Responder& respond) {
-  ChangeOptions options{.actor = *request.peer,
-                        .scope = request.scope,
-                        .is_dry_run = request.get_flag("dry_run"),
-                        .is_confirmed = request.get_flag("confirm"),
-                        .wait = request.get_duration("wait", 0s, kMaxWait)};
+  ChangeOptions options{
+      .actor = *request.peer,
+      .scope = request.scope,
+      .enabled_features = context_.control_plane.get_state().get_enabled_features(),
+      .is_dry_run = request.get_flag("dry_run"),
+      .is_confirmed = request.get_flag("confirm"),
+      .wait = request.get_duration("wait", 0s, kMaxWait)};
   context_.require_caught_up();
   const bool is_worker_full = request.body.size() > kMaxInlineBodyBytes &&
                               context_.planning_worker.get_pending_count() >= kMaxQueuedManifests;

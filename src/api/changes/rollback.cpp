@@ -67,6 +67,11 @@ void restore_version(const proto::ResourceChange& previous, const proto::Resourc
       break;
     case proto::ResourceChange::kVm:
       add_declaration(*request.mutable_vms(), previous.vm(), precondition);
+      if (previous.vm().suspended() != current.vm().suspended()) {
+        proto::VmSuspension& suspension = *request.add_vm_suspensions();
+        suspension.set_name(previous.vm().name());
+        suspension.set_suspended(previous.vm().suspended());
+      }
       break;
     default:
       *request.mutable_settings() = previous.settings();

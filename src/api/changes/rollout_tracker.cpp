@@ -54,6 +54,12 @@ RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyR
       add_vm_host(resources.get_vms().find_by_name(deletion.name()));
     }
   }
+  for (const proto::VmSuspension& suspension : request.vm_suspensions()) {
+    // An agent that is cut off from the controllers goes on forwarding for the VM.
+    if (const proto::Vm* vm = resources.get_vms().find_by_name(suspension.name())) {
+      pending_hosts_[vm->host()] = true;
+    }
+  }
   for (const proto::Gateway& gateway : request.gateways()) {
     add_gateway_hosts(resources, resources.get_gateways().find_by_name(gateway.name()));
   }

@@ -1,4 +1,4 @@
-// Writes: apply, PUT, DELETE, drains and confirm-down.
+// Writes: apply, PUT, DELETE, drains, suspensions and confirm-down.
 
 #include <spdlog/spdlog.h>
 
@@ -77,6 +77,14 @@ Decoder make_border_drain_decoder(bool is_drained, const Request& request) {
   return make_constant_decoder(change);
 }
 
+Decoder make_suspension_decoder(bool is_suspended, const Request& request) {
+  proto::ApplyRequest change;
+  proto::VmSuspension& suspension = *change.add_vm_suspensions();
+  suspension.set_name(require_valid_name(request));
+  suspension.set_suspended(is_suspended);
+  return make_constant_decoder(change);
+}
+
 Decoder make_address_drain_decoder(bool is_drained, const Request& request) {
   proto::ApplyRequest change;
   proto::AddressDrain& drain = *change.add_address_drains();
@@ -152,6 +160,8 @@ void add_change_routes(Router& router, ApiContext& context) {
     add_route("PUT", path, std::bind_front(make_put_decoder, kind));
     add_route("DELETE", path, std::bind_front(make_deletion_decoder, kind), {"uid", "generation"});
   }
+  add_route("POST", "/v1/vms/{}/suspend", std::bind_front(make_suspension_decoder, true));
+  add_route("POST", "/v1/vms/{}/resume", std::bind_front(make_suspension_decoder, false));
   add_route("POST", "/v1/borders/{}/drain", std::bind_front(make_border_drain_decoder, true));
   add_route("POST", "/v1/borders/{}/undrain", std::bind_front(make_border_drain_decoder, false));
   add_route("POST", "/v1/addresses/{}/drain", std::bind_front(make_address_drain_decoder, true),

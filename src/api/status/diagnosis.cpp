@@ -56,6 +56,13 @@ Explanation explain_probation(const DiagnosisInput& input) {
           : "Wait for reuse_delay, or add an address to the gateway."};
 }
 
+std::string describe_suspension_remedy(const DiagnosisInput& input) {
+  return fmt::format(
+      "`blocknat changes --name {0}` shows who suspended it, and `blocknat vm resume {0}` ends "
+      "that.",
+      input.vm.name());
+}
+
 Explanation explain_refusal(const DiagnosisInput& input, const std::string& reason) {
   const proto::Gateway& gateway = input.gateway;
   const std::map<std::string, Explanation> explanations{
@@ -92,6 +99,16 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
                     "max_connection_rate_per_vm or give the agent more CPU.",
                     input.vm.host())}},
       {"block_probation", explain_probation(input)},
+      {"vm_suspended", {"the VM was suspended", describe_suspension_remedy(input)}},
+      {"denied_destination",
+       {fmt::format("gateway {} denies the destination", gateway.name()),
+        fmt::format("See denied_destinations in `blocknat describe gateway {}`.", gateway.name())}},
+      {"agent_down",
+       {"they needed a block or a larger flow table while the host's agent was not running",
+        fmt::format("Check that blocknat-agent runs on {}.", input.vm.host())}},
+      {"controllers_outdated",
+       {"the host's agent is newer than a controller, and cannot get blocks from it",
+        "Upgrade the controllers."}},
       {"forbidden_destination",
        {"the destination is a private, loopback, link-local or underlay address",
         "A gateway carries only internet traffic: route that destination over the tenant's own "
@@ -144,6 +161,13 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
                         fmt::format("Interface {} is not attached: {}.", input.vm.interface(),
                                     input.usage.attachment_error()),
                         "Start the VM, or correct its `interface`."});
+  }
+}
+
+void check_suspension(const DiagnosisInput& input, Findings& findings) {
+  if (input.vm.suspended()) {
+    findings.push_back({true, "suspended", "The VM is suspended, so every connection is refused.",
+                        describe_suspension_remedy(input)});
   }
 }
 
@@ -269,8 +293,8 @@ std::string describe_last_refusal(const DiagnosisInput& input) {
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {
   Findings findings;
-  for (const auto run_check : {check_control_plane, check_host, check_routing, check_pool,
-                               check_refusals, check_holds, check_drops}) {
+  for (const auto run_check : {check_control_plane, check_host, check_suspension, check_routing,
+                               check_pool, check_refusals, check_holds, check_drops}) {
     run_check(input, findings);
   }
   std::ranges::sort(findings, {}, [](const Finding& finding) {

@@ -66,6 +66,8 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(vms_.stage_declared(request_.vms(), last_uids_.vm,
                                                  std::bind_front(&Planner::complete_vm, this)));
     BLOCKNAT_RETURN_IF_ERROR(vms_.stage_deletions(request_));
+    keep_suspended_vms();
+    BLOCKNAT_RETURN_IF_ERROR(stage_vm_suspensions());
     BLOCKNAT_RETURN_IF_ERROR(stage_border_drains());
     BLOCKNAT_RETURN_IF_ERROR(stage_address_drains());
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(hosts_, &ResourceSet::get_host_vm_uids));
@@ -149,6 +151,7 @@ class Planner {
     }
     vm.set_gateway_uid(gateway->uid());
     vm.set_host_uid(host->uid());
+    vm.set_suspended(current != nullptr && current->suspended());
     if (vm.next_hop() == 0) {
       vm.set_next_hop(kDefaultNextHop.get_value());
     }
@@ -161,6 +164,27 @@ class Planner {
       vm.set_attachment_id(current->attachment_id());
     } else {
       vm.set_attachment_id(current == nullptr ? vm.uid() : ++last_uids_.vm);
+    }
+    return {};
+  }
+
+  /// A hypervisor deletes a VM when its guest stops. A restart must not end a suspension.
+  void keep_suspended_vms() {
+    if (request_.scope().has_host()) {
+      vms_.cancel_deletions([](const proto::Vm& vm) { return vm.suspended(); });
+    }
+  }
+
+  PlanStatus stage_vm_suspensions() {
+    for (const proto::VmSuspension& suspension : request_.vm_suspensions()) {
+      const proto::Vm* current = vms_.find(suspension.name());
+      if (current == nullptr) {
+        return reject_request(ApplyError::NOT_FOUND,
+                              fmt::format("vm {:?} not found", suspension.name()));
+      }
+      proto::Vm vm = *current;
+      vm.set_suspended(suspension.suspended());
+      vms_.stage_write(std::move(vm));
     }
     return {};
   }

@@ -111,8 +111,9 @@ FlowCuts find_flow_cuts(const ResourceSet& resources, const proto::ResourceChang
       const proto::Vm* vm = resources.get_vms().find_by_uid(
           change.has_vm() ? change.vm().uid() : change.deletion().uid());
       // All flows of the VM are an upper bound for those of a removed prefix.
-      if (vm != nullptr && (vm->attachment_id() != change.vm().attachment_id() ||
-                            removes_prefix(*vm, change.vm()))) {
+      if (vm != nullptr &&
+          (vm->attachment_id() != change.vm().attachment_id() ||
+           (change.vm().suspended() && !vm->suspended()) || removes_prefix(*vm, change.vm()))) {
         cuts.ended_attachments.push_back({vm->attachment_id(), vm->host_uid()});
       }
     } else if (change.has_gateway() || change.deletion().kind() == proto::RESOURCE_KIND_GATEWAY) {

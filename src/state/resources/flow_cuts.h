@@ -21,8 +21,8 @@ struct FlowCuts {
     std::uint32_t host_uid = 0;
   };
 
-  /// The previous attachments of the VMs that are deleted, moved or readdressed, or whose host
-  /// gets another underlay endpoint.
+  /// The previous attachments of the VMs that are deleted, moved, readdressed or suspended, or
+  /// whose host gets another underlay endpoint.
   std::vector<Attachment> ended_attachments;
   /// The public addresses that leave their gateway, now or at a new or earlier deadline.
   std::vector<std::uint32_t> removed_addresses;

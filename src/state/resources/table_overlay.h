@@ -137,6 +137,10 @@ class TableOverlay {
     return check_resource_count();
   }
 
+  void cancel_deletions(auto should_keep) {
+    std::erase_if(deletions_, [&](const auto& deletion) { return should_keep(*deletion.second); });
+  }
+
   void append_writes(proto::ResourceChangeSet& change_set) {
     for (auto& [name, resource] : writes_) {
       ResourceTraits<Resource>::select_field(*change_set.add_changes()) = std::move(resource);

@@ -141,6 +141,10 @@ Status validate_resource(const proto::Gateway& gateway) {
   BLOCKNAT_RETURN_IF_ERROR(validate_name("tenant", gateway.tenant()));
   BLOCKNAT_RETURN_IF_ERROR(validate_addresses(gateway));
   BLOCKNAT_RETURN_IF_ERROR(validate_port_limits(gateway));
+  if (gateway.denied_destinations_size() > kMaxDeniedDestinations) {
+    return make_error("denied_destinations: {} rules exceed the limit of {}",
+                      gateway.denied_destinations_size(), kMaxDeniedDestinations);
+  }
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("reuse_delay", gateway.reuse_delay_ms(), 0s, 1h));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("tcp_established_timeout",
                                              gateway.tcp_established_timeout_ms(), 100ms, 120h));

@@ -8,6 +8,7 @@
 namespace blocknat {
 
 inline constexpr int kMaxAddressesPerGateway = 256;
+inline constexpr int kMaxDeniedDestinations = 64;
 
 /// Returns whether `name` has 1 to 63 letters, digits, `.`, `_` or `-` and starts with a letter
 /// or digit. Such a name is safe in URLs, file names, metric labels and command arguments.
