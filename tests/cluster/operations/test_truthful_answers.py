@@ -49,6 +49,7 @@ def test_changes_that_cut_idle_flows_need_confirmation(shared_cluster):
     api = ApiSession(shared_cluster)
     api.update_resource("/v1/gateways/shop", addresses=["203.0.113.1"])
     pairs = TcpServer(shared_cluster).open_pairs("vm-0", 1000)
+    wait_until(lambda: api.get("/v1/top?vm=vm-0")["vms"][0]["live_flows"] == len(pairs))
     shop, host = api.get("/v1/gateways/shop"), api.get("/v1/hosts/host-0")
 
     for method, target, body in [("PUT", "gateways/shop?", {**shop, "tcp_established_timeout": "2s"}),
@@ -64,11 +65,12 @@ def test_changes_that_cut_idle_flows_need_confirmation(shared_cluster):
 
 
 def test_deleted_border_that_blocks_a_fence_can_be_confirmed_down(create_cluster):
-    cluster = create_cluster().start("--borders", 3)
-    cluster.run_cli("dev", "kill", "border-2")
-    cluster.run_cli("delete", "border", "border-2")
-    assert "border-2" in wait_until(lambda: find_alert(cluster, "FenceBlocked"), timeout=60)["message"]
+    # Of two borders, a silent one is never skipped without a confirmation.
+    cluster = create_cluster().start("--borders", 2)
+    cluster.run_cli("dev", "kill", "border-1")
+    cluster.run_cli("delete", "border", "border-1")
+    assert "border-1" in wait_until(lambda: find_alert(cluster, "FenceBlocked"), timeout=60)["message"]
 
-    cluster.run_cli("border", "confirm-down", "border-2")
+    cluster.run_cli("border", "confirm-down", "border-1")
 
     wait_until(lambda: cluster.get_json("status")["healthy"])
