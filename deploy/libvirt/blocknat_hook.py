@@ -282,7 +282,8 @@ class HostReconciler:
         # The hook of 0.1.0 declared a guest under its domain's name and its device's name.
         by_name = {vm["name"]: vm for vm in declared if not vm["interface"].startswith(LABEL_PREFIX)}
         current_vms = {guest: by_label.get(guest.label) or by_name.get(guest.name) for guest in guests}
-        stale_vms = [vm for vm in declared if vm not in current_vms.values() and (
+        # A suspended VM stays declared, so that a restart of its guest does not end the suspension.
+        stale_vms = [vm for vm in declared if vm not in current_vms.values() and not vm["status"].get("suspended") and (
             vm["interface"].startswith(LABEL_PREFIX) or self.config.get_release_marker(vm["name"]).exists())]
         for vm in stale_vms:
             with self.log_failure(f"vm={vm['name']}"):
