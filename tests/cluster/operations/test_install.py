@@ -249,6 +249,39 @@ def test_controllers_are_replaced_without_restarting_another_node(deployed):
     assert deployed.get_lease_ids() == lease_ids
 
 
+def test_cluster_grows_to_five_controllers_and_keeps_its_leases(deployed):
+    def extend_list(machine, role, option, values):
+        path = machine.config_directory / f"{role}.conf"
+        path.write_text(path.read_text().replace(f"{option} = [", f"{option} = [{json.dumps(values)[1:-1]}, "))
+
+    lease_ids = wait_until(deployed.get_lease_ids)
+    added = {f"controller-{index}": deployed.add_machine() for index in (3, 4)}
+    extend_list(deployed.border, "border", "controller", [machine.address for machine in added.values()])
+    deployed.border.kill_daemon()
+    deployed.border.start_daemon("border")
+    deployed.wait_until_healthy()
+    for machine in deployed.controllers:
+        extend_list(machine, "controller", "member", [f"{name}={new.address}" for name, new in added.items()])
+        machine.kill_daemon()
+    for machine in deployed.controllers:
+        machine.start_daemon("controller")
+    wait_until(lambda: deployed.get_status().get("leader"), timeout=40)
+    for name, machine in added.items():
+        machine.join(deployed.create_token("controller", name))
+        machine.start_daemon("controller")
+    for machine in added.values():
+        machine.run_cli("doctor", *machine.layout, "--wait", "--timeout", "50s")
+    deployed.wait_until_healthy()
+    assert deployed.get_status()["controllers"]["connected"] == 5
+
+    for machine in deployed.controllers[:2]:
+        machine.kill_daemon()
+    wait_until(lambda: deployed.get_status().get("leader") in ("controller-2", *added), timeout=40)
+    deployed.apply(SECOND_GATEWAY)
+    wait_until(lambda: deployed.get_status()["ready"], timeout=40)
+    assert deployed.get_lease_ids() == lease_ids
+
+
 @pytest.mark.parametrize("are_disks_lost", [False, True])
 def test_restore_returns_to_the_backup_and_reissues_no_lease(deployed, are_disks_lost):
     admin = deployed.admin
