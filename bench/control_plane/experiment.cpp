@@ -119,6 +119,9 @@ Status Experiment::measure_churn(Duration duration, Duration interval) {
     fmt::print("{:6} {:9.0f} |", elapsed / 1s,
                (counters.grant_count + counters.release_count) / seconds);
     fmt::print("{} |", format_quantiles(counters.grant_latency));
+    if (workload_.quiet_requests_per_second != 0) {
+      fmt::print(" quiet{} |", format_quantiles(counters.quiet_grant_latency));
+    }
     for (const auto& [kind, usage] : meter.get_usage()) {
       fmt::print(" {:.2f},{}", usage.cpu_seconds / seconds, usage.max_rss_bytes / 1'000'000);
     }

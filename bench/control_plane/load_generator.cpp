@@ -35,17 +35,22 @@ class LoadGenerator::Shard {
   }
 
   void set_change_rate(double changes_per_second) {
-    requests_per_second_ = changes_per_second / 2 / workload_.blocks_per_request;
+    requests_per_second_ = changes_per_second / 2 / workload_.blocks_per_request + get_quiet_rate();
     request_time_ = changes_per_second > 0 ? get_monotonic_time() : kNoDeadline;
     request_timer_.set_deadline(request_time_);
   }
 
  private:
+  double get_quiet_rate() const {
+    return workload_.quiet_requests_per_second / workload_.thread_count;
+  }
+
   void send_due_requests() {
     for (const MonotonicTime current_time = get_monotonic_time(); request_time_ <= current_time;) {
       const auto rank =
           static_cast<std::size_t>(std::pow(random_.draw_fraction(), 2) * hosts.size());
-      hosts[rank]->replace_leases(random_, request_time_);
+      hosts[rank]->replace_leases(random_.draw_bool(get_quiet_rate() / requests_per_second_),
+                                  random_, request_time_);
       request_time_ += std::chrono::duration_cast<Duration>(-std::log1p(-random_.draw_fraction()) /
                                                             requests_per_second_ * 1s);
     }
@@ -101,6 +106,7 @@ LoadCounters LoadGenerator::take_counters() {
       total.grant_count += counters.grant_count;
       total.release_count += counters.release_count;
       sim::merge_statistics(total.grant_latency, counters.grant_latency);
+      sim::merge_statistics(total.quiet_grant_latency, counters.quiet_grant_latency);
       sim::merge_statistics(total.heartbeat_latency, counters.heartbeat_latency);
       sim::merge_statistics(total.resync_latency, counters.resync_latency);
       total.resync_count += counters.resync_count;

@@ -83,6 +83,8 @@ void add_options(CLI::App& app, Options& options) {
   add_number("--leases", workload.lease_count);
   add_number("--rate", workload.changes_per_second, "Grants plus releases per second");
   add_number("--blocks-per-request", workload.blocks_per_request);
+  add_number("--quiet-rate", workload.quiet_requests_per_second,
+             "Urgent requests per second of tenants outside the churn");
   add_number("--threads", workload.thread_count, "Load generator threads");
   add_number("--duration", options.duration_seconds, "Seconds");
   add_number("--interval", options.interval_seconds, "Seconds per output line");

@@ -31,12 +31,19 @@ SyntheticHost::SyntheticHost(EventLoop& loop, const TlsContext& tls,
                  heartbeat_time_.reset();
                }})) {}
 
-void SyntheticHost::replace_leases(Random& random, MonotonicTime scheduled_time) {
-  if (vms_.empty()) {
+void SyntheticHost::replace_leases(bool is_quiet, Random& random, MonotonicTime scheduled_time) {
+  std::vector<VmLeases*> candidates;
+  for (auto& [vm_id, vm] : vms_) {
+    if (workload_.is_quiet_gateway(vm.gateway_id) == is_quiet) {
+      candidates.push_back(&vm);
+    }
+  }
+  if (candidates.empty()) {
     return;
   }
-  VmLeases& vm = std::next(vms_.begin(), random.draw_below(vms_.size()))->second;
-  for (std::size_t count = 0; count < workload_.blocks_per_request && !vm.leases.empty(); ++count) {
+  VmLeases& vm = *candidates[random.draw_below(candidates.size())];
+  const std::size_t block_count = is_quiet ? 1 : workload_.blocks_per_request;
+  for (std::size_t count = 0; count < block_count && !vm.leases.empty(); ++count) {
     const proto::Lease& lease = vm.leases.front();
     proto::ReleasedLease& released = released_leases_[lease.lease_id()];
     released.set_lease_id(lease.lease_id());
@@ -89,7 +96,7 @@ void SyntheticHost::send_report() {
       demand.set_vm_id(vm_id);
       demand.set_desired_blocks(vm.target_count);
       demand.set_required_blocks(vm.target_count);
-      demand.set_urgent(workload_.is_urgent);
+      demand.set_urgent(workload_.is_urgent || workload_.is_quiet_gateway(demand.gateway_id()));
     }
   }
   for (const auto& [lease_id, released] : released_leases_) {
@@ -170,7 +177,9 @@ void SyntheticHost::accept_lease(const proto::Lease& lease, MonotonicTime curren
                  lease.lease_id());
   counters_.first_grant_time = std::min(counters_.first_grant_time, current_time);
   if (!vm.request_times.empty()) {
-    counters_.grant_latency.record_value(to_microseconds(current_time - vm.request_times.front()));
+    (workload_.is_quiet_gateway(lease.gateway_id()) ? counters_.quiet_grant_latency
+                                                    : counters_.grant_latency)
+        .record_value(to_microseconds(current_time - vm.request_times.front()));
     vm.request_times.pop_front();
   }
 }

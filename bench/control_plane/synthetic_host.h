@@ -23,6 +23,7 @@ struct LoadCounters {
   std::uint64_t release_count = 0;
   /// From the request to the arrival of the usable lease, in microseconds.
   sim::Histogram grant_latency;
+  sim::Histogram quiet_grant_latency;
   /// From a report without a request to the next update.
   sim::Histogram heartbeat_latency;
   /// From force_resync to the arrival of the full state.
@@ -39,7 +40,7 @@ class SyntheticHost {
                 const Workload& workload, HeldBlockFlags& held_blocks, LoadCounters& counters);
 
   /// Releases `blocks_per_request` leases of one VM and requests as many.
-  void replace_leases(Random& random, MonotonicTime scheduled_time);
+  void replace_leases(bool is_quiet, Random& random, MonotonicTime scheduled_time);
   /// Makes the next session transfer the full state.
   void discard_view();
   /// Replaces a synchronized session with one that transfers the full state.

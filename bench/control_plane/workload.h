@@ -22,7 +22,14 @@ struct Workload {
   /// Each request releases this many blocks and asks for as many new ones.
   std::size_t blocks_per_request = 1;
   bool is_urgent = true;
+  /// If nonzero, a quarter of the gateways take no part in `changes_per_second`. They make this
+  /// many urgent requests for one block per second instead, whose latency is reported separately.
+  double quiet_requests_per_second = 0;
   std::size_t thread_count = 8;
+
+  bool is_quiet_gateway(std::uint32_t gateway_id) const {
+    return quiet_requests_per_second != 0 && gateway_id % 4 == 0;
+  }
 };
 
 /// Declares `nodes`, gateways of 1 to 8 addresses, and VMs in proportion to the addresses.
