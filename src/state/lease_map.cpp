@@ -287,8 +287,6 @@ Status LeaseMap::occupy_block(BlockKey key, const LeaseTerms& terms, BlockState 
         {.lease_id = terms.lease_id,
          .vm_id = terms.owners.size() == 1 ? terms.owners.front() : VmId(),
          .key = key,
-         .gateway_id = blocks.gateway_id,
-         .block_size = static_cast<std::uint16_t>(blocks.block_size),
          .state = state,
          .is_reissued = terms.is_reissued});
   }

@@ -70,13 +70,13 @@ struct HostBlock {
   LeaseId lease_id;
   /// The VM that owns the whole block, if there is one. See LeaseMap::get_owners.
   VmId vm_id;
-  BlockKey key;
-  GatewayId gateway_id;
-  std::uint16_t block_size = 0;
+  /// The following two members use its padding.
+  [[no_unique_address]] BlockKey key;
   BlockState state = BlockState::Leased;
   /// The lease cut a quarantine short, so its release must start another (S7).
   bool is_reissued = false;
 };
+static_assert(sizeof(HostBlock) == 24, "a controller has two per lease");
 
 /// The terms of a new lease.
 struct LeaseTerms {

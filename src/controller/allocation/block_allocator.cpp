@@ -139,7 +139,7 @@ std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
   }
   // Blocks without a probation go first, and of those the newest.
   std::ranges::sort(reissuable_blocks, std::greater{}, [&](const HostBlock* block) {
-    return std::pair(!leases.needs_probation(block->key, block->block_size), block->lease_id);
+    return std::pair(!leases.needs_probation(block->key, pool_.get_block_size()), block->lease_id);
   });
   // The blocks of one grant have the same owners.
   const auto is_sliced = [](const HostBlock* block) { return !block->vm_id.is_valid(); };

@@ -33,7 +33,8 @@ std::vector<SlicedLease> list_sliced_leases(const ClusterState& state, HostId ho
       const std::vector<VmId> vm_ids = list_host_vms(state.get_resources(), host_id);
       remaining_vm_ids.insert(vm_ids.begin(), vm_ids.end());
     }
-    sliced_leases.push_back({.lease_id = block->lease_id, .gateway_id = block->gateway_id});
+    sliced_leases.push_back({.lease_id = block->lease_id,
+                             .gateway_id = leases.find_address(block->key.address)->gateway_id});
     for (const VmId vm_id : owners) {
       if (remaining_vm_ids.erase(vm_id) != 0) {
         sliced_leases.back().current_owners.push_back(vm_id);

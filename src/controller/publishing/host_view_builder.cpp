@@ -18,15 +18,16 @@ std::uint64_t hash_version(std::uint64_t digest, const Resource& resource) {
 
 void add_lease(const LeaseMap& leases, const HostBlock& block, proto::Lease::State state,
                proto::AgentUpdate& update) {
+  const AddressBlocks& address = *leases.find_address(block.key.address);
   proto::Lease& lease = *update.add_leases();
   lease.set_lease_id(block.lease_id.get_value());
-  lease.set_gateway_id(block.gateway_id.get_value());
+  lease.set_gateway_id(address.gateway_id.get_value());
   lease.set_address(block.key.address.get_value());
   lease.set_first_port(block.key.first_port);
-  lease.set_port_count(block.block_size);
+  lease.set_port_count(address.block_size);
   lease.set_state(state);
   append_owners(leases.get_owners(block), *lease.mutable_vm_ids());
-  lease.set_needs_probation(leases.needs_probation(block.key, block.block_size));
+  lease.set_needs_probation(leases.needs_probation(block.key, address.block_size));
   if (lease.needs_probation()) {
     lease.set_probation_ms(to_milliseconds(leases.get_probation_duration(block.key.address)));
   }
