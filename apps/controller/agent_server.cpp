@@ -19,7 +19,8 @@ constexpr std::size_t kMaxEventsPerIteration = 24;
 /// Reports that nobody waits for wake the controller's loop at most this often.
 constexpr Duration kDeliveryInterval = 8ms;
 constexpr std::int64_t kSessionsPerPauseMillisecond = 50;
-constexpr Duration kMaxPause = 8ms;
+/// An urgent request can wait this long to be read.
+constexpr Duration kMaxPause = 1ms;
 /// Longer than the commit of an urgent request.
 constexpr Duration kUnpausedPeriod = 10ms;
 /// An agent reports at least once a second.

@@ -1,12 +1,16 @@
 #include "controller/leader/batch_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace blocknat::controller {
 namespace {
 
 constexpr Duration kWindow = 1s;
 
+/// A gateway's urgent demands in the current and the previous window, up to which it is occasional.
+constexpr std::uint32_t kMaxOccasionalDemandCount = 3;
+constexpr Duration kMaxOccasionalInterval = 3ms;
 constexpr std::int64_t kUnpacedUrgentGatewayCount = 64;
 constexpr Duration kUrgentIntervalPerGateway = 150us;
 constexpr Duration kMaxUrgentInterval = 30ms;
@@ -17,32 +21,42 @@ constexpr Duration kMaxInterval = 150ms;
 
 }  // namespace
 
-std::int64_t BatchPacer::GatewayCounter::get_count() const {
-  return static_cast<std::int64_t>(std::max(previous_count, gateway_ids.size()));
-}
-
-void BatchPacer::record_demand(GatewayId gateway_id, bool is_urgent, MonotonicTime current_time) {
+RequestPriority BatchPacer::record_demand(GatewayId gateway_id, bool is_urgent,
+                                          MonotonicTime current_time) {
   if (const Duration elapsed = current_time - window_start_time_; elapsed >= kWindow) {
-    for (GatewayCounter* counter : {&requesting_gateways_, &urgent_gateways_}) {
-      counter->previous_count = elapsed < 2 * kWindow ? counter->gateway_ids.size() : 0;
-      counter->gateway_ids.clear();
+    previous_window_ = std::exchange(window_, {});
+    if (elapsed >= 2 * kWindow) {
+      previous_window_ = {};
     }
     window_start_time_ = current_time;
   }
-  requesting_gateways_.gateway_ids.insert(gateway_id);
-  if (is_urgent) {
-    urgent_gateways_.gateway_ids.insert(gateway_id);
+  std::uint32_t& demand_count = window_.urgent_demand_counts[gateway_id];
+  if (!is_urgent) {
+    return RequestPriority::AheadOfNeed;
   }
+  window_.urgent_gateway_count += demand_count++ == 0 ? 1 : 0;
+  const auto& previous_counts = previous_window_.urgent_demand_counts;
+  const auto previous = previous_counts.find(gateway_id);
+  const std::uint32_t recent_count =
+      demand_count + (previous == previous_counts.end() ? 0 : previous->second);
+  return recent_count > kMaxOccasionalDemandCount ? RequestPriority::FrequentUrgent
+                                                  : RequestPriority::OccasionalUrgent;
 }
 
-MonotonicTime BatchPacer::get_next_entry_time(bool is_urgent) const {
-  if (is_urgent) {
-    const std::int64_t paced_count = urgent_gateways_.get_count() - kUnpacedUrgentGatewayCount;
+MonotonicTime BatchPacer::get_next_entry_time(RequestPriority priority) const {
+  if (priority == RequestPriority::AheadOfNeed) {
+    const auto gateway_count = static_cast<std::int64_t>(std::max(
+        window_.urgent_demand_counts.size(), previous_window_.urgent_demand_counts.size()));
     return entry_time_ +
-           std::clamp<Duration>(paced_count * kUrgentIntervalPerGateway, 0s, kMaxUrgentInterval);
+           std::clamp(gateway_count * kIntervalPerGateway, kMaxUrgentInterval, kMaxInterval);
   }
-  return entry_time_ + std::clamp(requesting_gateways_.get_count() * kIntervalPerGateway,
-                                  kMaxUrgentInterval, kMaxInterval);
+  const auto urgent_count = static_cast<std::int64_t>(
+      std::max(window_.urgent_gateway_count, previous_window_.urgent_gateway_count));
+  return entry_time_ + std::clamp<Duration>(
+                           (urgent_count - kUnpacedUrgentGatewayCount) * kUrgentIntervalPerGateway,
+                           0s,
+                           priority == RequestPriority::OccasionalUrgent ? kMaxOccasionalInterval
+                                                                         : kMaxUrgentInterval);
 }
 
 }  // namespace blocknat::controller

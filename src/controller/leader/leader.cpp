@@ -22,12 +22,15 @@ Leader::Leader(const Dependencies& dependencies)
       addresses_(dependencies.view) {}
 
 void Leader::add_host_request(proto::HostRequest request, MonotonicTime current_time) {
+  // A registration belongs to no gateway.
+  RequestPriority priority = request.report().incarnation() == 0 ? RequestPriority::FrequentUrgent
+                                                                 : RequestPriority::AheadOfNeed;
   for (const proto::BlockDemand& demand : request.report().demands()) {
-    pacer_.record_demand(GatewayId(demand.gateway_id()), demand.urgent(), current_time);
+    priority = std::max(priority, pacer_.record_demand(GatewayId(demand.gateway_id()),
+                                                       demand.urgent(), current_time));
   }
-  const bool is_request_urgent = is_urgent(request.report());
   if (host_requests_.add_request(std::move(request))) {
-    has_urgent_request_ |= is_request_urgent;
+    queued_priority_ = std::max(queued_priority_, priority);
   }
 }
 
@@ -61,7 +64,7 @@ void Leader::handle_commit(MonotonicTime current_time) {
 MonotonicTime Leader::get_next_deadline() const {
   return writer_.get_append_time() || host_requests_.is_empty()
              ? kNoDeadline
-             : pacer_.get_next_entry_time(has_urgent_request_);
+             : pacer_.get_next_entry_time(queued_priority_);
 }
 
 void Leader::stage_takeover(std::uint64_t enabled_features) {
@@ -118,7 +121,7 @@ void Leader::plan_host_requests() {
     change_count +=
         1 + plan_host_request(builder_, host_requests_.take_request(), dependencies_.random);
   }
-  has_urgent_request_ = false;
+  queued_priority_ = RequestPriority::AheadOfNeed;
   has_backlog_ = !host_requests_.is_empty();
 }
 

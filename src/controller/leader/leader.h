@@ -66,7 +66,8 @@ class Leader {
   EntryBuilder builder_;
   AddressReconciler addresses_;
   HostRequestQueue host_requests_;
-  bool has_urgent_request_ = false;
+  /// The highest in `host_requests_`.
+  RequestPriority queued_priority_ = RequestPriority::AheadOfNeed;
   /// The last entry had no space for some of `host_requests_`.
   bool has_backlog_ = false;
   CommandExecutor commands_;
