@@ -24,7 +24,7 @@ bool can_register(const Incarnation& incarnation, const proto::AgentReport& repo
 const HostBlock* find_released_block(const LeaseMap& leases, HostId host_id,
                                      const proto::ReleasedLease& lease) {
   const HostBlock* block = leases.find_host_block(host_id, LeaseId(lease.lease_id()));
-  // The holder of a reissued block knows nothing of the flows before it: the quarantine must run.
+  // The holder of a reissued block knows nothing of the flows before it, so a release revokes it.
   return block != nullptr && (!block->is_reissued || block->state == BlockState::Leased) ? block
                                                                                          : nullptr;
 }
@@ -64,9 +64,7 @@ std::size_t plan_releases(EntryBuilder& builder, HostId host_id, const proto::Ag
   }
   builder.stage_transition(std::move(ready_blocks), BlockState::Free);
   builder.stage_transition(std::move(probation_blocks), BlockState::Free);
-  // The holder has stopped, so these need no fence rounds.
-  builder.stage_transition(reissued_blocks, BlockState::Fencing);
-  builder.stage_transition(std::move(reissued_blocks), BlockState::Quarantined);
+  builder.stage_transition(std::move(reissued_blocks), BlockState::Fencing);
   return keys.size();
 }
 
