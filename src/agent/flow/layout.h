@@ -147,6 +147,8 @@ struct DestinationGroup {
   /// The records of this table, apart from those of DNS.
   int32_t tuple_count;
   uint32_t identification_count;
+  /// Only in the current table of a VM with `max_destination_count`. Each sweep corrects it.
+  int32_t live_count;
 };
 
 inline constexpr uint32_t kFlowsPerBucket = 16;
@@ -248,6 +250,8 @@ struct alignas(64) VmState {
   /// The reason to give at `max_live_count`.
   RefusalReason flow_limit_reason;
   int32_t max_live_count;
+  /// The limit on live flows to one destination, or 0.
+  int32_t max_destination_count;
   /// Between connections at the rate limit, or 0 without one.
   uint32_t connection_interval_ns;
 

@@ -144,7 +144,7 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
     return 0;
   }
   add_shared(vm->created_count, 1);
-  add_shared(vm->live_count, 1);
+  count_live_flow(*context, *vm, 1);
   consume_rate_token(*vm, context->time_ns);
   if (vm->has_flow_log) {
     report_flow_event(*context, FlowEvent::Created);
@@ -209,10 +209,14 @@ inline OpenResult take_port(Context& context, uint32_t position) {
                                                          : reuse_record(&context, position));
 }
 
-inline DestinationGroup* find_destination_group(const Context& context, const VmState& vm) {
-  Bucket* const bucket = find_bucket(context, context.tables.current_table,
-                                     compute_destination_hash(context.key, vm.hash_seed));
-  return bucket != nullptr ? &bucket->destinations : nullptr;
+/// Returns true if the VM may have its limit of flows to the packet's destination. The count
+/// includes other destinations with the same hash, so only the agent can tell.
+inline bool is_near_destination_limit(const Context& context, const VmState& vm) {
+  if (vm.max_destination_count == 0 || context.tables.bucket_count == 0) {
+    return false;
+  }
+  const DestinationGroup* const group = find_destination_group(context, vm);
+  return group != nullptr && load_shared(group->live_count) >= vm.max_destination_count;
 }
 
 /// Tells the agent what the flow that has opened at `position` says about the VM's needs.
@@ -307,9 +311,13 @@ inline OpenResult finish_port_search(Context& context, PortSearch& search) {
 }
 
 /// Opens a flow for an outbound packet that track_packet gave NoFlow, and that can_open_flow.
-inline OpenResult open_flow(Context& context, const VmState& vm) {
+inline OpenResult open_flow(Context& context, const VmState& vm,
+                            bool is_below_destination_limit = false) {
   if (admit_flow(&context) == 0) {
     return OpenResult::Refused;
+  }
+  if (!is_below_destination_limit && is_near_destination_limit(context, vm)) {
+    return OpenResult::NeedsPort;
   }
   // The peer may have missed the reset. On the same tuple, the SYN clears its connection.
   if (context.has_reset_predecessor &&

@@ -296,13 +296,29 @@ inline bool publish_record(Context& context, Flow& record, Control control) {
   return commit_control(context, record, control);
 }
 
+inline DestinationGroup* find_destination_group(const Context& context, const VmState& vm) {
+  Bucket* const bucket = find_bucket(context, context.tables.current_table,
+                                     compute_destination_hash(context.key, vm.hash_seed));
+  return bucket != nullptr ? &bucket->destinations : nullptr;
+}
+
+/// Adjusts the counts of live flows for one to the destination in `context.key`.
+inline void count_live_flow(const Context& context, VmState& vm, int32_t delta) {
+  add_shared(vm.live_count, delta);
+  if (vm.max_destination_count != 0) {
+    if (DestinationGroup* const group = find_destination_group(context, vm)) {
+      add_shared(group->live_count, delta);
+    }
+  }
+}
+
 /// Updates the count of live flows, the private index and the flow log after `context.flow` has
 /// left `old_state`. `end_event` is logged if the flow has ended.
 inline void record_transition(Context& context, VmState& vm, FlowState old_state,
                               FlowEvent end_event) {
   const FlowState state = context.flow.control.state;
   if (is_live(state) != is_live(old_state)) {
-    add_shared(vm.live_count, is_live(state) ? 1 : -1);
+    count_live_flow(context, vm, is_live(state) ? 1 : -1);
   }
   if (is_forwarding(old_state) && !is_forwarding(state)) {
     unlink_private_key(context, context.slot);

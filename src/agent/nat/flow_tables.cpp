@@ -13,6 +13,19 @@ namespace {
 constexpr std::uint32_t kMovedBucketsPerSlice = 128;
 constexpr int kMaxMoveAttempts = 16;
 
+/// Gives each new bucket the counts of all old ones whose hashes overlap its own, which is an upper
+/// bound until the next sweep.
+void inherit_live_counts(std::span<const flow::Bucket> old_buckets,
+                         std::span<flow::Bucket> buckets) {
+  for (std::size_t index = 0; index < buckets.size(); ++index) {
+    for (std::size_t old_index = index * old_buckets.size() / buckets.size();
+         old_index * buckets.size() < (index + 1) * old_buckets.size(); ++old_index) {
+      buckets[index].destinations.live_count +=
+          flow::load_shared(old_buckets[old_index].destinations.live_count);
+    }
+  }
+}
+
 }  // namespace
 
 FlowTables::FlowTables(HostServices& host, VmIndex vm_index, flow::VmState& state,
@@ -54,6 +67,9 @@ Result<bool> FlowTables::finish_creation() {
   for (std::size_t index = 0; index < range_count && old_buckets[index].range.lease_id != 0;
        ++index) {
     (*buckets)[index].range = old_buckets[index].range;
+  }
+  if (get_state().max_destination_count != 0) {
+    inherit_live_counts(old_buckets, {*buckets, bucket_count});
   }
   view_.tables[table] = *buckets;
   set_tables({.bucket_count = bucket_count,

@@ -89,10 +89,9 @@ void PortPool::end_probations(const OutageClock& clock) {
   is_selection_current_ &= remaining_count == probation_count_;
 }
 
-bool PortPool::select_ranges(std::uint32_t block_count, std::uint32_t max_port_count) {
+bool PortPool::select_ranges(std::uint32_t block_count) {
   block_count = std::min<std::uint32_t>(block_count, tables_.get_current_buckets().size());
-  if (is_selection_current_ && std::min(block_count, active_count_) == open_count_ &&
-      max_port_count == max_port_count_) {
+  if (is_selection_current_ && std::min(block_count, active_count_) == open_count_) {
     return false;
   }
   std::vector<OwnedRange*> ranges;
@@ -116,20 +115,17 @@ bool PortPool::select_ranges(std::uint32_t block_count, std::uint32_t max_port_c
   }
   ranges.resize(open_count_);
   std::ranges::sort(ranges, {}, get_position);
-  publish_ranges(ranges, max_port_count);
+  publish_ranges(ranges);
   inherited_leases_ = {};
-  max_port_count_ = max_port_count;
   is_selection_current_ = true;
   return true;
 }
 
 /// At no moment does a count cover a range that its protocols may not use.
-void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges,
-                              std::uint32_t max_port_count) {
+void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges) {
   flow::VmState& state = tables_.get_state();
   const auto to_port_count = [&](std::size_t range_count) {
-    return std::min(static_cast<std::uint32_t>(range_count) << state.block_size_log2,
-                    max_port_count != 0 ? max_port_count : UINT32_MAX);
+    return static_cast<std::uint32_t>(range_count) << state.block_size_log2;
   };
   const std::uint32_t datagram_port_count = to_port_count(std::ranges::count_if(
       open_ranges, [](const OwnedRange* range) { return !range->lease->is_in_probation(); }));
@@ -142,7 +138,7 @@ void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges,
     write_range(buckets[index].range, {range.lease->config.id.get_value(),
                                        range.lease->config.address.get_value(), range.ports});
   }
-  const std::size_t old_count = (state.tcp_port_count >> state.block_size_log2) + 1;
+  const std::size_t old_count = state.tcp_port_count >> state.block_size_log2;
   for (; index < std::min(old_count, buckets.size()); ++index) {
     write_range(buckets[index].range, {});
   }

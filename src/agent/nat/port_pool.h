@@ -61,9 +61,8 @@ class PortPool {
   void invalidate_selection() { is_selection_current_ = false; }
   /// Ends the probations that are over.
   void end_probations(const OutageClock& clock);
-  /// Opens up to `block_count` active ranges, with at most `max_port_count` ports unless that is 0,
-  /// and closes the others. Returns true if anything changed.
-  bool select_ranges(std::uint32_t block_count, std::uint32_t max_port_count);
+  /// Opens up to `block_count` active ranges, and closes the others. Returns true after a change.
+  bool select_ranges(std::uint32_t block_count);
 
   /// These are as of select_ranges, or of the earlier agent.
   std::uint32_t get_open_count() const { return open_count_; }
@@ -74,7 +73,7 @@ class PortPool {
   std::optional<Ipv4Address> find_public_address() const;
 
  private:
-  void publish_ranges(std::span<OwnedRange* const> open_ranges, std::uint32_t max_port_count);
+  void publish_ranges(std::span<OwnedRange* const> open_ranges);
 
   const FlowTables& tables_;
   Ranges ranges_;
@@ -83,7 +82,6 @@ class PortPool {
   std::uint32_t open_count_ = 0;
   std::uint32_t active_count_ = 0;
   std::uint32_t probation_count_ = 0;
-  std::uint32_t max_port_count_ = 0;
   bool is_selection_current_ = false;
 };
 

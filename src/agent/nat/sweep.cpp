@@ -26,6 +26,12 @@ void Sweep::start_sweep() {
   result_ = {};
   groups_.assign(std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount),
                  {});
+  live_count_errors_.clear();
+  if (tables_.get_state().max_destination_count != 0) {
+    for (const flow::Bucket& bucket : tables_.get_current_buckets()) {
+      live_count_errors_.push_back(flow::load_shared(bucket.destinations.live_count));
+    }
+  }
   for (auto& [lease_id, range] : ports_.get_ranges()) {
     const Ipv4Address address = range.lease->config.address;
     const OutageClock::Totals totals = host_.outages.get_totals(address);
@@ -53,6 +59,9 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
     }
     visit_used_records(buckets[0], [&](std::uint32_t index) {
       context.slot = flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index);
+      if (!live_count_errors_.empty()) {
+        count_live_flow(buckets[0].flows[index]);
+      }
       for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
         flow::copy_flow(buckets[0].flows[index], context.flow);
         if (sweep_record(context, settings)) {
@@ -154,6 +163,7 @@ bool Sweep::end_flow(flow::Context& context, flow::Control control, FlowEvent ev
   if (!flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
     return false;
   }
+  context.key = flow.get_key(flow::Direction::Inbound);
   flow::record_transition(context, state, old_state, event);
   if (needs_resets && settings.guest_epoch == control.guest_epoch) {
     reset_vm_endpoint(host_.sink, settings.port_handle, flow);
@@ -199,8 +209,8 @@ void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
   }
   const flow::VmState& state = tables_.get_state();
   const flow::Key key = flow.get_key(flow::Direction::Inbound);
-  GroupCounts& group = groups_[flow::compute_destination_hash(key, state.hash_seed)
-                                   .get_bucket_index(static_cast<std::uint32_t>(groups_.size()))];
+  const flow::KeyHash hash = flow::compute_destination_hash(key, state.hash_seed);
+  GroupCounts& group = groups_[hash.get_bucket_index(groups_.size())];
   group.tuple_count += !key.is_dns();
   group.busy_count += flow::rate_record(flow.control, state, start_ms_) == flow::kUnusable;
   if (std::max(group.tuple_count, group.busy_count) >
@@ -211,7 +221,19 @@ void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
   result_.busy_count = std::max(result_.busy_count, group.busy_count);
 }
 
+void Sweep::count_live_flow(const flow::Flow& record) {
+  const flow::KeyHash hash = flow::compute_destination_hash(
+      record.get_key(flow::Direction::Inbound), tables_.get_state().hash_seed);
+  live_count_errors_[hash.get_bucket_index(live_count_errors_.size())] -=
+      flow::is_live(flow::load_shared(record.control).state);
+}
+
 void Sweep::finish_sweep() {
+  for (std::size_t index = 0; index < live_count_errors_.size(); ++index) {
+    flow::add_shared(tables_.get_current_buckets()[index].destinations.live_count,
+                     -live_count_errors_[index]);
+  }
+  live_count_errors_ = std::vector<std::int32_t>();
   is_running_ = false;
   groups_ = std::vector<GroupCounts>();
   tables_.get_state().swept_ns = start_ns_;

@@ -57,6 +57,7 @@ class Sweep {
   bool has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
                    const Settings& settings);
   void count_record(const flow::Flow& flow, OwnedRange* range);
+  void count_live_flow(const flow::Flow& record);
   void finish_sweep();
 
   HostServices& host_;
@@ -68,6 +69,8 @@ class Sweep {
   std::uint64_t start_ns_ = 0;
   std::uint32_t start_ms_ = 0;
   std::vector<GroupCounts> groups_;
+  /// By bucket: DestinationGroup::live_count at the start, less the live flows found since.
+  std::vector<std::int32_t> live_count_errors_;
   SweepResult result_;
 };
 

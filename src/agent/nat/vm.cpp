@@ -107,6 +107,8 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
                     to_timeout_ms(gateway.udp_timeout), to_timeout_ms(gateway.icmp_timeout)};
   state.reuse_delay_ms = static_cast<std::uint32_t>(to_milliseconds(gateway.reuse_delay));
   state.block_size_log2 = static_cast<std::uint8_t>(std::countr_zero(gateway.block_size));
+  state.max_destination_count =
+      static_cast<std::int32_t>(std::min<std::uint32_t>(gateway.max_ports_per_vm, INT32_MAX));
   state.has_flow_log = gateway.flow_log;
   const std::uint32_t rate = gateway.max_connection_rate_per_vm;
   state.connection_interval_ns = rate != 0 ? static_cast<std::uint32_t>(1s / 1ns) / rate : 0;

@@ -107,6 +107,7 @@ class Vm final : public flow::FlowListener {
   Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
   Outcome open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
                     bool is_overloaded);
+  bool is_at_port_limit(flow::Context context);
   flow::OpenResult search_all_ports(flow::Context& context);
   bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);

@@ -80,15 +80,13 @@ void Vm::evaluate_needs() {
   ports_.end_probations(host_.outages);
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
-      std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_block_limit()),
-      gateway_.max_ports_per_vm);
+      std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_block_limit()));
   if (has_changed && !pending_packets_.empty()) {
     process_pending_packets(true);
   }
   update_demand();
   resize_table();
-  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_block_limit()),
-                                     gateway_.max_ports_per_vm);
+  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_block_limit()));
   update_flow_limit();
   if (!pending_packets_.empty()) {
     const bool should_retry = has_changed || host_.current_time >= retry_time_;
@@ -186,11 +184,14 @@ std::uint32_t Vm::choose_bucket_count() const {
   const std::int64_t capacity = bucket_count * flow::kFlowsPerBucket;
   const std::int64_t record_count =
       flow::load_shared(state.record_count) + std::ssize(pending_packets_);
-  const std::int64_t range_count = std::min(demand_.desired_block_count, ports_.get_active_count());
+  // The kernel program can then use every open port toward two destinations without the agent.
+  const std::int64_t port_bucket_count =
+      std::int64_t{std::min(demand_.desired_block_count, ports_.get_active_count())} *
+      gateway_.block_size * 2 / flow::kFlowsPerBucket;
   constexpr std::int64_t kLargeRecordCount = 1 << 18;
   const std::int64_t ideal_count =
       std::max({record_count * (record_count < kLargeRecordCount ? 5 : 3) / flow::kFlowsPerBucket,
-                2 * range_count, std::int64_t{host_.options.min_bucket_count}});
+                port_bucket_count * 3 / 2, std::int64_t{host_.options.min_bucket_count}});
   if (record_count * 100 < capacity * kShrinkPercent && ideal_count * 2 <= bucket_count) {
     return static_cast<std::uint32_t>(ideal_count);
   }
@@ -199,7 +200,7 @@ std::uint32_t Vm::choose_bucket_count() const {
        std::max<std::int64_t>(compute_share(kMaxHostBucketCount, host_.bucket_count - bucket_count,
                                             host_.attached_vm_count),
                               host_.options.min_bucket_count)});
-  const bool needs_growth = bucket_count == 0 || range_count > bucket_count ||
+  const bool needs_growth = bucket_count == 0 || port_bucket_count > bucket_count ||
                             record_count * 100 > capacity * kGrowthPercent;
   return static_cast<std::uint32_t>(
       needs_growth && allowed_count * 2 >= bucket_count * 3 ? allowed_count : bucket_count);

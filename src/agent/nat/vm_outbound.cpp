@@ -84,11 +84,14 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
     }
     return Outcome::Handled;
   }
-  context.refusal_reason = RefusalReason::Overloaded;
-  flow::OpenResult result =
-      is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)
-          ? flow::OpenResult::Refused
-          : flow::open_flow(context, state);
+  flow::OpenResult result = flow::OpenResult::Refused;
+  if (is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)) {
+    context.refusal_reason = RefusalReason::Overloaded;
+  } else if (flow::is_near_destination_limit(context, state) && is_at_port_limit(context)) {
+    context.refusal_reason = RefusalReason::VmPortLimit;
+  } else {
+    result = flow::open_flow(context, state, true);
+  }
   if (result == flow::OpenResult::NeedsPort) {
     result = search_all_ports(context);
   }
@@ -104,6 +107,25 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
   }
   refuse_packet(packet.get_bytes(), parsed, context.refusal_reason);
   return Outcome::Handled;
+}
+
+/// Counts the live flows to the packet's destination, if the budget for searches allows it.
+bool Vm::is_at_port_limit(flow::Context context) {
+  if (search_time_ > host_.current_time + kSearchBurst) {
+    return true;
+  }
+  search_time_ = std::max(search_time_, host_.current_time);
+  std::uint32_t live_count = 0;
+  for (const auto& [lease_id, range] : ports_.get_ranges()) {
+    search_time_ += range.ports.count * kSearchIntervalPerPort;
+    context.key.local_address = range.lease->config.address.get_value();
+    for (std::uint16_t offset = 0; offset < range.ports.count; ++offset) {
+      context.key.local_port = range.ports.first + offset;
+      live_count += flow::find_flow<flow::Direction::Inbound>(context, get_state()) &&
+                    flow::is_live(context.flow.control.state);
+    }
+  }
+  return live_count >= gateway_.max_ports_per_vm;
 }
 
 flow::OpenResult Vm::search_all_ports(flow::Context& context) {

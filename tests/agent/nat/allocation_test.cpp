@@ -139,6 +139,22 @@ TEST_F(AllocationTest, RefusesEverySynPastThePortLimitAndCountsItForTheVm) {
   EXPECT_EQ(statuses[1].refusals.get_total(), 0U);
 }
 
+TEST_F(AllocationTest, PortLimitCountsOlderFlowsOfOnlyItsDestination) {
+  gateway.min_ports_per_vm = 256;
+  reset_translator();
+  grant_blocks(4);
+  ASSERT_EQ(open_udp_flows(vm, 70).size(), 70U);
+  gateway.min_ports_per_vm = gateway.max_ports_per_vm = 80;
+  translator->set_gateway(gateway, current_time);
+  advance_time(1s);
+
+  EXPECT_EQ(open_udp_flows(vm, 50).size(), 10U);
+  for (std::uint16_t port = 1; port <= 100; ++port) {
+    advance_time(1s);
+    ASSERT_EQ(open_udp_flows(vm, 81, {kOtherServer.address, port}).size(), 80U) << port;
+  }
+}
+
 TEST_F(AllocationTest, LimitsTheConnectionRate) {
   gateway.max_connection_rate_per_vm = 10;
   reset_translator();

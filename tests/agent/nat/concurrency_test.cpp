@@ -60,7 +60,8 @@ class Program {
     while (streams.size() < connection_count && !testing::Test::HasFailure()) {
       Stream stream{{kVmAddress.get_value(), kServer.address.get_value(),
                      static_cast<std::uint16_t>(index_ * connection_count + streams.size()),
-                     kServer.port, IpProtocol::Tcp}};
+                     static_cast<std::uint16_t>(kServer.port + streams.size() / 2 % 8),
+                     IpProtocol::Tcp}};
       if (!open_stream(stream)) {
         std::this_thread::yield();
         continue;
@@ -136,14 +137,15 @@ class Program {
 TEST_F(TranslatorTest, ConcurrentProgramsLoseNoUpdateAndShareNoTuple) {
   constexpr std::size_t kProgramCount = 4;
   constexpr std::size_t kConnectionCount = 4000;
+  constexpr std::uint32_t kBlockCount = 20;
   const auto shared_store = std::make_shared<SharedStore>();
-  gateway.min_ports_per_vm = 160 * 64;
+  gateway.min_ports_per_vm = kBlockCount * 64;
   gateway.tcp_transitory_timeout = gateway.reuse_delay = 1h;
   translator = std::make_unique<Translator>(options, *shared_store, sink, current_time);
   store = shared_store;
   translator->set_gateway(gateway, current_time);
   vm = add_vm();
-  grant_blocks(160);
+  grant_blocks(kBlockCount);
   advance_time(1ms);
   const std::size_t initial_table_count = shared_store->get_table_count();
   std::deque<Program> programs;
@@ -168,12 +170,12 @@ TEST_F(TranslatorTest, ConcurrentProgramsLoseNoUpdateAndShareNoTuple) {
   }
 
   advance_time(10s);
-  std::set<std::uint16_t> live_ports;
+  std::set<std::pair<std::uint16_t, std::uint16_t>> live_ports;
   for (Program& program : programs) {
     for (Stream& stream : program.streams) {
       if (stream.is_open) {
         program.exchange_data(stream);
-        EXPECT_TRUE(live_ports.insert(stream.flow.public_port).second);
+        EXPECT_TRUE(live_ports.emplace(stream.flow.public_port, stream.flow.remote_port).second);
       }
     }
   }

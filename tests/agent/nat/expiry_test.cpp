@@ -47,10 +47,10 @@ TEST_F(ExpiryTest, SimultaneousExpiryRunsInSlicesAndFinishesOnTime) {
 TEST_F(ExpiryTest, MemoryIsReturnedAfterABurstAndLongFlowsSurvive) {
   Connection connection = open_connection({vm});
   const std::size_t peak_usage = translator->get_memory_usage();
-  advance_time(gateway.udp_timeout + gateway.reuse_delay + 2 * kBusySweepDelay);
-  // The table also lists the VM's 1,000 blocks.
-  EXPECT_LE(translator->get_memory_usage(), 2000 * sizeof(flow::Bucket));
-  EXPECT_LT(translator->get_memory_usage(), peak_usage);
+  gateway.min_ports_per_vm = 64;
+  translator->set_gateway(gateway, current_time);
+  advance_time(gateway.udp_timeout + gateway.reuse_delay + 30s);
+  EXPECT_GT(peak_usage, 100 * translator->get_memory_usage());
   EXPECT_TRUE(send_from_server(connection, kTcpAck, 100));
   EXPECT_TRUE(send_from_client(connection, kTcpAck, 100));
 }

@@ -50,13 +50,14 @@ TEST_F(RestartTest, EndsTheFlowsOfAVmThatIsNotDeclaredAgain) {
 }
 
 TEST_F(RestartTest, FinishesAnInterruptedResize) {
-  gateway.min_ports_per_vm = 6400;
   options.min_bucket_count = 512;
   reset_translator();
-  grant_blocks(100);
+  grant_blocks(1);
+  const auto get_server = [](std::uint16_t port) { return Endpoint{kServer.address, port}; };
   std::vector<Endpoint> endpoints;
   while (store->find_state(vm)->tables.previous_bucket_count == 0) {
-    endpoints.push_back(send_datagram(vm, ++last_client_port).value());
+    ++last_client_port;
+    endpoints.push_back(send_datagram(vm, last_client_port, get_server(last_client_port)).value());
   }
 
   restart_translator();
@@ -65,8 +66,8 @@ TEST_F(RestartTest, FinishesAnInterruptedResize) {
   EXPECT_EQ(store->find_state(vm)->tables.previous_bucket_count, 0U);
   EXPECT_EQ(get_counters().held_tuple_count, 0U);
   for (std::uint16_t port = 1; port <= last_client_port; ++port) {
-    ASSERT_EQ(send_datagram(vm, port), endpoints[port - 1]);
-    ASSERT_TRUE(send_inbound(make_udp_packet(kServer, endpoints[port - 1])));
+    ASSERT_EQ(send_datagram(vm, port, get_server(port)), endpoints[port - 1]);
+    ASSERT_TRUE(send_inbound(make_udp_packet(get_server(port), endpoints[port - 1])));
   }
 }
 
