@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "sim/standin/traffic/router.h"
 #include "tests/standin/test_network.h"
 
@@ -79,6 +81,24 @@ TEST(TrafficTest, ResetOfASynCountsAsRefused) {
   const ConnectionCounts& counts = network.run_scenario().classes[0].counts;
   EXPECT_GT(counts.refused, 0);
   EXPECT_EQ(counts.refused, counts.offered);
+}
+
+TEST(TrafficTest, UnacceptableAcknowledgmentFromTheNatMakesTheVmRepeatItsSyn) {
+  TestNetwork network(make_traffic("protocol: tcp"));
+  std::set<std::uint32_t> challenged_serials;
+  network.inbound_filter = [&](Delivery& delivery) {
+    Packet& packet = delivery.packet;
+    if ((packet.tcp_flags & kSyn) != 0 && challenged_serials.insert(packet.tag.serial).second) {
+      packet.kind = PacketKind::Challenge;
+      packet.tcp_flags = kAck;
+      --packet.acknowledgment;
+    }
+    return true;
+  };
+  const TrafficStatistics& statistics = network.run_scenario();
+  EXPECT_EQ(statistics.events.retransmissions, statistics.classes[0].counts.established);
+  EXPECT_LT(statistics.classes[0].setup_us.maximum, 5000);
+  EXPECT_THAT(statistics.violations.examples, testing::IsEmpty());
 }
 
 TEST(TrafficTest, IgnoredConnectionsCountAsUnanswered) {

@@ -236,6 +236,9 @@ PacketKind decode_tcp(std::span<const std::uint8_t> transport, Packet& packet) {
   }
   if (header_size < offset + kTagOptionSize ||
       load_big_u32(&transport[offset]) != kTagOptionHeader) {
+    if (packet.tcp_flags == kAck && transport.size() == kTcpHeaderSize) {
+      return PacketKind::Challenge;
+    }
     return (packet.tcp_flags & kRst) != 0 ? PacketKind::Rejection : PacketKind::Corrupt;
   }
   std::memcpy(&packet.tag, &transport[offset + 4], sizeof(FlowTag));

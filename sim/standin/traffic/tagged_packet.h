@@ -62,6 +62,8 @@ enum class PacketKind : std::uint8_t {
   /// A TCP reset or an ICMP error that the NAT made. The endpoints of an ICMP error are those of
   /// a reply to the quoted packet.
   Rejection,
+  /// A TCP acknowledgment without options or data that the NAT made, to have a SYN sent again.
+  Challenge,
   /// A length, a checksum or the payload is wrong, or the tag is missing.
   Corrupt
 };

@@ -217,6 +217,11 @@ void VmStack::handle_packet(const SocketKey& key, const Packet& packet) {
     return;
   } else if (packet.kind == PacketKind::Tagged) {
     handle_reply(*socket, packet);
+  } else if (packet.kind == PacketKind::Challenge) {
+    if (socket->state == SocketState::Opening &&
+        packet.acknowledgment != socket->send_sequence + 1) {
+      reject_handshake_reply(*socket, packet);
+    }
   } else if (socket->state == SocketState::Opening) {
     // RFC 9293 3.10.7.3: a reset must acknowledge the SYN.
     if ((packet.tcp_flags & kRst) == 0 || packet.acknowledgment == socket->send_sequence + 1) {
