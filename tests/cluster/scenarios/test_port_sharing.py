@@ -1,6 +1,8 @@
 """Floors, the reserve and recall on real daemons, with a short reuse delay. scenarios/ports/ has the full size."""
 
-from sim_runner import run_scenario
+import pytest
+
+from sim_runner import SCENARIO_DIRECTORY, run_scenario
 
 # The floors take 880 of the 1,008 blocks, so that a low rate drains the pool.
 CRAWLERS_SCENARIO = """
@@ -36,3 +38,11 @@ def test_crawler_gets_most_shared_ports_and_no_neighbour_is_refused(tmp_path):
     shared_port_count = (1008 - 880) * 64
     before_first_reuse = next(sample for sample in report["timeline"] if sample["at_ms"] >= 7000)
     assert before_first_reuse["classes"]["crawler"]["established"] >= 1408 + 0.8 * shared_port_count
+
+
+@pytest.mark.parametrize("name", ["time-wait", "dns"])
+def test_reused_tuples_cause_no_refusal_or_stall(tmp_path, name):
+    report = run_scenario(SCENARIO_DIRECTORY / f"ports/{name}.yaml", tmp_path)
+
+    assert report["total"]["established"] == report["total"]["offered"] > 0
+    assert report["events"]["time_wait_conflicts"] == 0
