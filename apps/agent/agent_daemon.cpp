@@ -146,7 +146,7 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
   tunnel_sender_ = std::move(sender);
   if (configuration_.link) {
     BLOCKNAT_ASSIGN_OR_RETURN(
-        link, open_socket({.local = *configuration_.link, .uses_shared_memory = true},
+        link, open_socket({.local = *configuration_.link},
                           inherited_state ? inherited_state->link_descriptor() : -1));
     link_socket_ = std::move(link);
   }

@@ -2,17 +2,21 @@
 
 #include <CLI/CLI.hpp>
 
+#include "io/link_faults.h"
+
 namespace blocknat::agent {
 
 void add_agent_options(CLI::App& app, AgentOptions& options) {
   add_daemon_options(app, options.daemon);
-  CLI::Option* credentials = app.get_option("--credentials")->take_first();
-  credentials->description(credentials->get_description() +
-                           "; repeat it to serve several simulated hosts");
-  app.callback([credentials, &options] {
-    options.additional_credentials.assign(credentials->results().begin() + 1,
-                                          credentials->results().end());
-  });
+  if (is_test_program()) {
+    CLI::Option* credentials = app.get_option("--credentials")->take_first();
+    credentials->description(credentials->get_description() +
+                             "; repeat it to serve several simulated hosts");
+    app.callback([credentials, &options] {
+      options.additional_credentials.assign(credentials->results().begin() + 1,
+                                            credentials->results().end());
+    });
+  }
   app.add_option("--controller", options.controllers,
                  "ADDRESS[:PORT] of a controller; repeat it for each one")
       ->required();

@@ -25,7 +25,6 @@ class LinkUplink final : public Uplink {
       : socket_(std::move(socket)), routers_(std::move(routers)), sink_(*socket_, guard) {}
 
   int get_descriptor() const override { return socket_->get_descriptor(); }
-  bool is_polling() const override { return socket_->is_polling(); }
   std::size_t discard_queued() override { return socket_->discard_queued(); }
   void flush() override { bundler_.flush(); }
   bool can_loop_packets() const override { return true; }

@@ -18,8 +18,6 @@ class Uplink : public UplinkSink {
  public:
   /// Returns a descriptor that is readable while packets are queued.
   virtual int get_descriptor() const = 0;
-  /// See DatagramSocket::is_polling.
-  virtual bool is_polling() const { return false; }
   /// Passes a bounded batch of queued packets to `forwarder`. Returns whether more may be queued.
   virtual bool receive_packets(Forwarder& forwarder, MonotonicTime current_time) = 0;
   /// Drops what is queued for reception, and returns the number of datagrams or packets.

@@ -17,14 +17,12 @@ constexpr int kMaxReadsPerBundledBatch = 16;
 constexpr std::uint64_t kInboundPacketsPerTunnelRead = 64;
 
 Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options,
-                                                    std::uint16_t port,
-                                                    bool uses_shared_memory = false) {
+                                                    std::uint16_t port) {
   // On real networks each datagram is one standard Geneve frame, which a fast path can handle.
   return DatagramSocket::open({.local = {options.underlay.address, port},
                                .max_bundle_size = options.routers.empty() ? 0 : kMaxDatagramSize,
                                .offloads_segmentation = options.routers.empty(),
-                               .shares_port = options.worker_count > 1,
-                               .uses_shared_memory = uses_shared_memory});
+                               .shares_port = options.worker_count > 1});
 }
 
 Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options, bool is_primary,
@@ -32,7 +30,7 @@ Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options, bool i
   if (tun_services != nullptr) {
     return open_tun_uplink(options, is_primary, *tun_services, guard);
   }
-  BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, kLinkPort, /*uses_shared_memory=*/true));
+  BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, kLinkPort));
   return make_link_uplink(std::move(socket), options.routers, guard);
 }
 
@@ -92,9 +90,8 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
     uplink_->flush();
     // Like interrupt moderation: a wake-up and a datagram each cost as much as hundreds of bundled
     // packets. A packet that finds the worker idle is still forwarded at once.
-    if (!has_backlog && (batch_interval > 0s || uplink_->is_polling())) {
-      std::this_thread::sleep_until(batch_time_ +
-                                    std::max(batch_interval, RingTransport::kMinPollInterval));
+    if (!has_backlog && batch_interval > 0s) {
+      std::this_thread::sleep_until(batch_time_ + batch_interval);
     }
   }
 }
@@ -105,8 +102,7 @@ bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
                                      {.fd = uplink_->get_probe_descriptor(), .events = POLLIN},
                                      {.fd = state_event_.get(), .events = POLLIN}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - batch_time_);
-  const bool is_polling = uplink_->is_polling();
-  poll(descriptors.data(), descriptors.size(), is_polling ? 0 : static_cast<int>(timeout.count()));
+  poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
   batch_time_ = get_monotonic_time();
   if (guard_->record_progress(batch_time_)) {
     forwarder_.get_counters().count_drop(DropReason::Stall, guard_->take_discarded_count() +
@@ -122,8 +118,7 @@ bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
   }
   const SingleWriterCounter& inbound_packets = forwarder_.get_counters().inbound_packets;
   const std::uint64_t previous_inbound_count = inbound_packets.get_value();
-  bool has_backlog =
-      receive_packets(descriptors[0].revents != 0, descriptors[1].revents != 0 || is_polling);
+  bool has_backlog = receive_packets(descriptors[0].revents != 0, descriptors[1].revents != 0);
   if (max_read_count == 1) {
     receive_tunnel_backlog((inbound_packets.get_value() - previous_inbound_count) /
                            kInboundPacketsPerTunnelRead);

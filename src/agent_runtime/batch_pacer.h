@@ -1,10 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "base/time.h"
-#include "io/datagram/ring_transport.h"
 
 namespace blocknat::agent {
 
@@ -15,18 +13,14 @@ class BatchPacer {
  public:
   explicit BatchPacer(Duration interval) : interval_(interval) {}
 
-  /// `received_count` is the total of datagrams that the process has received. A process that
-  /// `is_polling` always waits, since it would otherwise spin.
-  void record_batch(std::uint64_t received_count, MonotonicTime start_time,
-                    bool is_polling = false) {
+  /// `received_count` is the total of datagrams that the process has received.
+  void record_batch(std::uint64_t received_count, MonotonicTime start_time) {
     if (const Duration elapsed = start_time - window_start_; elapsed >= kRateWindow) {
       is_busy_ = interval_ * (received_count - window_start_count_) > elapsed;
       window_start_ = start_time;
       window_start_count_ = received_count;
     }
-    is_busy_ |= is_polling;
-    next_batch_time_ =
-        is_busy_ ? start_time + std::max(interval_, RingTransport::kMinPollInterval) : start_time;
+    next_batch_time_ = is_busy_ ? start_time + interval_ : start_time;
   }
 
   bool is_busy() const { return is_busy_; }

@@ -14,8 +14,7 @@ constexpr Duration kMaxTunnelReadDuration = 20ms;
 
 SocketReader::SocketReader(EventLoop& loop, AgentCore& core, Sockets sockets,
                            Duration batch_interval, std::function<void()> on_core_input)
-    : loop_(loop),
-      core_(core),
+    : core_(core),
       tunnel_socket_(sockets.tunnel),
       link_socket_(sockets.link),
       on_core_input_(std::move(on_core_input)),
@@ -40,7 +39,7 @@ void SocketReader::receive_batch(void (SocketReader::*receive_readable)()) {
   }
   link_pacer_.record_batch(
       link_socket_->get_counters().received_count + tunnel_socket_.get_counters().received_count,
-      get_monotonic_time(), link_socket_->is_polling());
+      get_monotonic_time());
   if (link_pacer_.is_busy()) {
     receive_tunnel_datagrams();
     receive_link_datagrams();
@@ -76,12 +75,6 @@ void SocketReader::receive_link_datagrams() {
   const std::span<const Datagram> datagrams = link_socket_->receive_datagrams();
   core_.handle_link_datagrams(datagrams, get_monotonic_time());
   on_core_input_();
-  if (link_socket_->is_polling() && !std::exchange(is_link_poll_posted_, true)) {
-    loop_.post([this] {
-      is_link_poll_posted_ = false;
-      receive_batch(&SocketReader::receive_link_datagrams);
-    });
-  }
   report_backlog();
 }
 

@@ -35,13 +35,11 @@ class SocketReader {
   void report_backlog();
   bool has_backlog() const;
 
-  EventLoop& loop_;
   AgentCore& core_;
   DatagramSocket& tunnel_socket_;
   DatagramSocket* link_socket_;
   std::function<void()> on_core_input_;
   BatchPacer link_pacer_;
-  bool is_link_poll_posted_ = false;
   MonotonicTime last_tunnel_read_time_;
   std::uint64_t reported_expired_count_ = 0;
   fastpath::OffloadExpander offload_expander_;

@@ -19,14 +19,5 @@ TEST(BatchPacerTest, WaitsOnlyWhileDatagramsArriveFasterThanTheInterval) {
   EXPECT_EQ(measure_delay(300us), 0us);
 }
 
-TEST(BatchPacerTest, PollingProcessWaitsEvenWithAZeroInterval) {
-  BatchPacer pacer(0s);
-  const MonotonicTime start_time(1s);
-
-  pacer.record_batch(1, start_time, /*is_polling=*/true);
-
-  EXPECT_EQ(pacer.get_next_batch_time(), start_time + RingTransport::kMinPollInterval);
-}
-
 }  // namespace
 }  // namespace blocknat::agent

@@ -141,10 +141,6 @@ DatagramSocket::DatagramSocket(FileDescriptor descriptor, const DatagramSocketOp
   for (std::size_t index = 0; index < options.receive_batch_size; ++index) {
     receive_batch_.buffers[index] = {&receive_buffer_[index * kReceiveStride], kReceiveStride};
   }
-  if (options.uses_shared_memory) {
-    rings_ = std::make_unique<RingTransport>(
-        [this](const Datagram& datagram) { send_to_socket({&datagram, 1}); });
-  }
 }
 
 std::span<const Datagram> DatagramSocket::receive_datagrams() {
@@ -160,12 +156,6 @@ std::span<const Datagram> DatagramSocket::receive_datagrams() {
   record_batch(messages.first(message_count), current_time);
   for (mmsghdr& message : messages.first(message_count)) {
     split_message(message);
-  }
-  if (rings_) {
-    counters_.expired_count +=
-        rings_->discard_datagrams(current_time - BacklogTimer::kMaxBacklogDuration);
-    rings_->read_datagrams(current_time,
-                           [this](const Datagram& datagram) { accept_datagram(datagram); });
   }
   counters_.received_count += received_.size();
   return received_;
@@ -198,9 +188,7 @@ void DatagramSocket::split_message(mmsghdr& message) {
   while (!bytes.empty()) {
     const auto segment = bytes.first(std::min(segment_size, bytes.size()));
     bytes = bytes.subspan(segment.size());
-    if (!rings_ || !rings_->handle_wake_up({source, segment})) {
-      accept_datagram({source, segment});
-    }
+    accept_datagram({source, segment});
   }
 }
 
@@ -219,33 +207,21 @@ std::size_t DatagramSocket::discard_queued() {
   for (std::size_t count = messages.size(); count == messages.size(); discarded_count += count) {
     count = std::max(0, recvmmsg(get_descriptor(), messages.data(), messages.size(), 0, nullptr));
   }
-  const MonotonicTime current_time = get_monotonic_time();
-  queue_policy_.record_discard(discarded_count, current_time);
+  queue_policy_.record_discard(discarded_count, get_monotonic_time());
   resize_receive_queue(queue_policy_.get_buffer_size());
-  return discarded_count + (rings_ ? rings_->discard_datagrams(current_time) : 0);
+  return discarded_count;
 }
 
 void DatagramSocket::send_datagrams(std::span<const Datagram> datagrams) {
-  if (!rings_ && !has_link_faults()) {
+  if (!has_link_faults()) {
     send_to_socket(datagrams);
     return;
   }
-  const MonotonicTime current_time = get_monotonic_time();
-  datagrams_without_ring_.clear();
-  for (const Datagram& datagram : datagrams) {
-    if (!find_link_fault(datagram.peer.address).partitioned &&
-        !(rings_ && send_to_ring(datagram, current_time))) {
-      datagrams_without_ring_.push_back(datagram);
-    }
-  }
-  send_to_socket(datagrams_without_ring_);
-}
-
-bool DatagramSocket::send_to_ring(const Datagram& datagram, MonotonicTime current_time) {
-  const RingTransport::WriteResult result = rings_->write_datagram(datagram, current_time);
-  counters_.sent_count += result == RingTransport::WriteResult::Written;
-  counters_.send_error_count += result == RingTransport::WriteResult::RingFull;
-  return result != RingTransport::WriteResult::NoRing;
+  std::vector<Datagram> deliverable(datagrams.begin(), datagrams.end());
+  std::erase_if(deliverable, [](const Datagram& datagram) {
+    return find_link_fault(datagram.peer.address).partitioned;
+  });
+  send_to_socket(deliverable);
 }
 
 void DatagramSocket::send_to_socket(std::span<const Datagram> datagrams) {

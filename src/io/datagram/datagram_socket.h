@@ -13,7 +13,6 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "io/datagram/receive_queue_policy.h"
-#include "io/datagram/ring_transport.h"
 #include "io/file_descriptor.h"
 #include "protocol/bundler.h"
 
@@ -33,8 +32,6 @@ struct DatagramSocketOptions {
   bool offloads_segmentation = false;
   /// Sets SO_REUSEPORT, so that several workers can bind `local`.
   bool shares_port = false;
-  /// Uses a RingTransport with peers that set this too. For the stand-in link.
-  bool uses_shared_memory = false;
 };
 
 struct DatagramCounters {
@@ -63,16 +60,10 @@ class DatagramSocket final : public DatagramSink {
   /// ReceiveQueuePolicy) is discarded first.
   std::span<const Datagram> receive_datagrams();
 
-  /// Returns whether the last receive_datagrams may have left datagrams in a queue.
-  bool has_backlog() const {
-    return queue_policy_.has_backlog() || (rings_ && rings_->has_backlog());
-  }
+  /// Returns whether the last receive_datagrams may have left datagrams in the queue.
+  bool has_backlog() const { return queue_policy_.has_backlog(); }
   /// Returns the buffer space of the queued datagrams, or 0 without a backlog.
   std::size_t query_backlog_size() const;
-  /// While this is true, datagrams may arrive without making the descriptor readable, so the caller
-  /// must call receive_datagrams again after a short time, at least
-  /// RingTransport::kMinPollInterval.
-  bool is_polling() const { return rings_ && rings_->is_polling(); }
 
   /// Drops the datagrams that are queued for reception and returns their number.
   std::size_t discard_queued();
@@ -111,8 +102,6 @@ class DatagramSocket final : public DatagramSink {
   void split_message(mmsghdr& message);
   /// Appends `datagram` to `received_`, unless a link fault drops it.
   void accept_datagram(const Datagram& datagram);
-  /// Returns false if the peer has no ring.
-  bool send_to_ring(const Datagram& datagram, MonotonicTime current_time);
   void send_to_socket(std::span<const Datagram> datagrams);
   void send_messages(std::span<mmsghdr> messages);
   /// Retries a failed message: the kernel refuses segments above the path MTU, and segmentation
@@ -129,8 +118,6 @@ class DatagramSocket final : public DatagramSink {
   ReceiveQueuePolicy queue_policy_;
   std::optional<int> receive_queue_size_;
   boost::unordered_flat_map<Ipv4Address, std::size_t> bundle_limits_;
-  std::unique_ptr<RingTransport> rings_;
-  std::vector<Datagram> datagrams_without_ring_;
   Random loss_random_;
   DatagramCounters counters_;
 };

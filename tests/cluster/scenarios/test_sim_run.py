@@ -83,6 +83,15 @@ def test_only_the_test_program_has_fault_injection(role):
         assert (b"not a link fault file" in program.read_bytes()) == is_expected
 
 
+def test_deployed_agent_serves_one_host(tmp_path):
+    result = subprocess.run(
+        [pathlib.Path(BLOCKNAT).with_name("blocknat-agent"), "--check", "--data-directory", tmp_path, "--controller",
+         "127.0.0.1", "--underlay", "127.0.0.1", "--credentials", tmp_path / "a", "--credentials", tmp_path / "b"],
+        capture_output=True, text=True)
+
+    assert result.returncode != 0 and "--credentials: At Most 1" in result.stderr
+
+
 def test_unknown_key_exits_with_status_2(tmp_path):
     path = write_scenario(tmp_path, "duration: 1s\nspeed: 2\n")
     process = start_scenario(path, "--report", tmp_path / "report.json")
