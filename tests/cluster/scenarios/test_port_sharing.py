@@ -4,7 +4,8 @@ import pytest
 
 from sim_runner import SCENARIO_DIRECTORY, run_scenario
 
-# The floors take 880 of the 1,008 blocks, so that a low rate drains the pool.
+# The floors take 880 of the 1,008 blocks, so that a low rate drains the pool. A VM reuses its closed
+# tuples at once, so only live connections use up its ports.
 CRAWLERS_SCENARIO = """
 name: crawlers
 seed: 4
@@ -13,17 +14,11 @@ topology:
   borders: 1
   hosts: 4
   tenants:
-    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1408, reuse_delay: 8s}}
+    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1400, reuse_delay: 1s}}
 traffic:
-  - {name: crawler, tenants: shop, vms: {first: 0, count: 1}, protocol: tcp, rate: 2000, destinations: {count: 1}}
-  - {name: neighbours, tenants: shop, vms: {first: 1, count: 38}, protocol: tcp, rate: 190, destinations: {count: 1}}
-  - name: light
-    tenants: shop
-    vms: {first: 39, count: 1}
-    protocol: tcp
-    rate: 180
-    destinations: {count: 1}
-    start: 7s
+  - &crawler {name: crawler, tenants: shop, vms: {first: 0, count: 1}, rate: 2000, lifetime: {median: 8s}}
+  - {<<: *crawler, name: neighbours, vms: {first: 1, count: 38}, rate: 190}
+  - {<<: *crawler, name: light, vms: {first: 39, count: 1}, rate: 180, start: 7s}
 expect:
   crawler: {min_refused_fraction: 0.2}
   neighbours: {max_refused_fraction: 0}

@@ -49,7 +49,7 @@ def test_report_accounts_for_every_connection_and_border(tmp_path):
 def test_promises_hold_through_every_fault_action(tmp_path):
     report = run_scenario(SCENARIO_DIRECTORY / "every-fault.yaml", tmp_path)
 
-    assert report["max_reply_gap_ms"] >= 100, "killing two borders must lose replies"
+    assert report["max_reply_gap_ms"] >= 50, "the router leaves a killed border only 70 ms after its last hello"
     assert report["convergence_ms"] > 0
     assert report["classes"]["abandon"]["unanswered"] > 0
 
