@@ -1,6 +1,8 @@
 #include "dev/dev_network.h"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <cstring>
 
 #include "base/hash.h"
@@ -12,6 +14,7 @@ namespace {
 using launcher::NodeKind;
 using launcher::NodeSpec;
 
+constexpr std::size_t kMaxSetupThreadCount = 16;
 constexpr std::string_view kTapPrefix = "tap:";
 /// Such an interface belongs to a guest of libvirt.
 constexpr std::string_view kLibvirtPrefix = "bn-";
@@ -21,7 +24,6 @@ std::string get_device_name(const VmAttachment& attachment) {
       attachment.interface.starts_with(kTapPrefix) ? kTapPrefix.size() : 0);
 }
 
-/// Only such names are written into ip commands.
 /// Like a real guest, a VM keeps its MAC address when it gets a new interface.
 std::string make_guest_mac_address(const std::string& vm_name) {
   MacAddress mac_address{0x06};
@@ -30,6 +32,7 @@ std::string make_guest_mac_address(const std::string& vm_name) {
   return format_mac_address(mac_address);
 }
 
+/// Only such names are written into ip commands.
 bool is_plain_device_name(const std::string& name) {
   return !name.empty() && std::ranges::all_of(name, [](unsigned char character) {
     return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
@@ -71,8 +74,11 @@ Status DevNetwork::create_nodes(std::vector<NodeSpec>& nodes) {
 
 Result<const NetworkNamespace*> DevNetwork::ensure_namespace(Namespaces& namespaces,
                                                              const std::string& name) {
+  std::unique_lock lock(namespace_mutex_);
   if (!namespaces.contains(name)) {
+    lock.unlock();
     BLOCKNAT_ASSIGN_OR_RETURN(created, NetworkNamespace::create());
+    lock.lock();
     BLOCKNAT_RETURN_IF_ERROR(reaper_.watch_namespace(created));
     namespaces.emplace(name, std::move(created));
   }
@@ -168,35 +174,58 @@ Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms)
   std::erase_if(vm_links_, [&](const auto& entry) {
     const auto declared = vms.find(entry.first);
     const bool is_stale = declared == vms.end() || declared->second != entry.second.attachment;
-    if (is_stale) {
+    if (is_stale && entry.second.has_devices) {
       disconnect_vm(entry.first, entry.second);
     }
     return is_stale;
   });
-  Status result;
+  std::map<std::string, Status> results;
   for (const auto& [name, attachment] : vms) {
-    if (!node_namespaces_.contains(attachment.host) ||
-        attachment.interface.starts_with(kLibvirtPrefix) ||
-        !is_plain_device_name(get_device_name(attachment))) {
-      continue;
-    }
-    Status status = vm_links_.contains(name) ? Status() : connect_vm(name, attachment);
-    if (status && !vm_links_[name].is_complete) {
-      status = bridge_vm(vm_links_[name]);
-    }
-    if (!status) {
-      result = make_error("cannot connect VM '{}': {}", name, status.error().message);
+    if (node_namespaces_.contains(attachment.host) &&
+        !attachment.interface.starts_with(kLibvirtPrefix) &&
+        is_plain_device_name(get_device_name(attachment)) &&
+        !vm_links_.try_emplace(name, VmLink{attachment}).first->second.is_complete) {
+      results[name] = {};
     }
   }
-  return result;
+  if (!results.empty()) {
+    // Most of a VM's time is spent starting ip and waiting for the kernel's routing lock.
+    boost::asio::thread_pool pool(std::min(results.size(), kMaxSetupThreadCount));
+    for (auto& entry : results) {
+      boost::asio::post(pool, [this, &entry] {
+        entry.second = complete_vm_link(entry.first, vm_links_.at(entry.first));
+      });
+    }
+    pool.join();
+  }
+  for (const auto& [name, status] : results) {
+    if (!status) {
+      return make_error("cannot connect VM '{}': {}", name, status.error().message);
+    }
+  }
+  return {};
 }
 
-Status DevNetwork::connect_vm(const std::string& name, const VmAttachment& attachment) {
+Status DevNetwork::complete_vm_link(const std::string& name, VmLink& link) {
+  if (!link.has_devices) {
+    BLOCKNAT_RETURN_IF_ERROR(connect_vm(name, link));
+  }
+  if (!link.bridge_name.empty()) {
+    // This fails until the agent has created its TAP device.
+    BLOCKNAT_RETURN_IF_ERROR(
+        node_namespaces_.at(link.attachment.host)
+            .run_ip_commands(fmt::format("link set dev {} master {} up\n",
+                                         get_device_name(link.attachment), link.bridge_name)));
+  }
+  link.is_complete = true;
+  return {};
+}
+
+Status DevNetwork::connect_vm(const std::string& name, VmLink& link) {
+  const VmAttachment& attachment = link.attachment;
   BLOCKNAT_ASSIGN_OR_RETURN(vm_namespace, ensure_namespace(vm_namespaces_, name));
-  VmLink link{.attachment = attachment,
-              .is_complete = !attachment.interface.starts_with(kTapPrefix)};
   std::string commands = "link add name " + attachment.interface;
-  if (!link.is_complete) {
+  if (attachment.interface.starts_with(kTapPrefix)) {
     link.bridge_name = fmt::format("tenant{}", bridge_count_++);
     commands =
         fmt::format("link add {0} up type bridge\nlink add {0}vm master {0}", link.bridge_name);
@@ -205,22 +234,12 @@ Status DevNetwork::connect_vm(const std::string& name, const VmAttachment& attac
       node_namespaces_.at(attachment.host)
           .run_ip_commands(fmt::format("{} up type veth peer name eth0 netns {}\n", commands,
                                        vm_namespace->get_path())));
-  vm_links_[name] = link;
+  link.has_devices = true;
   return vm_namespace->run_ip_commands(
       fmt::format("link set eth0 address {} up\n"
                   "address add {}/32 dev eth0\n"
                   "route add default via 169.254.1.1 dev eth0 onlink\n",
                   make_guest_mac_address(name), attachment.address));
-}
-
-// Fails until the agent has created its TAP device.
-Status DevNetwork::bridge_vm(VmLink& link) {
-  Status status =
-      node_namespaces_.at(link.attachment.host)
-          .run_ip_commands(fmt::format("link set dev {} master {} up\n",
-                                       get_device_name(link.attachment), link.bridge_name));
-  link.is_complete = status.has_value();
-  return status;
 }
 
 // Errors are ignored: the user may have deleted the devices already.

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -37,7 +39,7 @@ class DevNetwork {
   Status create_nodes(std::vector<launcher::NodeSpec>& nodes);
 
   /// Creates, moves and disconnects VMs until they match `vms`. A VM keeps its namespace and
-  /// sockets when it moves. Returns the last error after attempting every VM.
+  /// sockets when it moves. Returns an error after attempting every VM.
   Status reconcile_vms(const std::map<std::string, VmAttachment>& vms);
 
   /// `name` is a VM, a node, "internet", "router" or "underlay".
@@ -50,6 +52,7 @@ class DevNetwork {
     VmAttachment attachment;
     /// The bridge between the VM's link and the agent's TAP device, if it has one.
     std::string bridge_name;
+    bool has_devices = false;
     bool is_complete = false;
   };
 
@@ -58,8 +61,9 @@ class DevNetwork {
   Status create_internet();
   Status connect_node(launcher::NodeSpec& node, std::size_t node_index, const std::string& routes);
   Status connect_uplink(const launcher::NodeSpec& border, std::size_t border_index);
-  Status connect_vm(const std::string& name, const VmAttachment& attachment);
-  Status bridge_vm(VmLink& link);
+  /// May run for several VMs at once.
+  Status complete_vm_link(const std::string& name, VmLink& link);
+  Status connect_vm(const std::string& name, VmLink& link);
   void disconnect_vm(const std::string& name, const VmLink& link);
 
   launcher::AddressClaim claim_;
@@ -68,7 +72,9 @@ class DevNetwork {
   Namespaces node_namespaces_;
   Namespaces vm_namespaces_;
   std::map<std::string, VmLink> vm_links_;
-  unsigned bridge_count_ = 0;
+  std::atomic<unsigned> bridge_count_ = 0;
+  /// Guards `vm_namespaces_` and `reaper_` while VMs are connected.
+  std::mutex namespace_mutex_;
 };
 
 /// Returns the name of the device that connects the launcher's namespace to the underlay.

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "io/device/interfaces.h"
 #include "io/file.h"
 #include "io/script_runner.h"
 
@@ -37,7 +38,7 @@ Result<NetworkNamespace> NetworkNamespace::create() {
   // These two are absent from kernels without IPv6 or br_netfilter.
   std::ignore = created.set_parameters({{"ipv6/conf/default/disable_ipv6", "1"}});
   std::ignore = created.set_parameters({{"bridge/bridge-nf-call-iptables", "0"}});
-  BLOCKNAT_RETURN_IF_ERROR(created.run_ip_commands("link set lo up\n"));
+  BLOCKNAT_RETURN_IF_ERROR(created.call_inside([] { return set_interface_up("lo"); }));
   return std::move(created);
 }
 
