@@ -180,6 +180,12 @@ class FaultInjector:
         self.wait_until_ready([host])
         self.apply_manifest(settings=dict(host_timeout=f"{region.HOST_TIMEOUT}s"))
 
+    def overload_without_revocation(self, host, duration, targets, wait_for_run):
+        """On a busy machine, a throttled agent can get no CPU for longer than host_timeout."""
+        with self.prevent_revocation(host), self.record_agent_interval(
+                "overloaded_agent", host, targets=targets, is_starved=wait_for_run is wait_for_starved_run):
+            overload_host(self.cluster, host, duration, targets, wait_for_run)
+
     # Faults.
 
     def run_without_fault(self, duration):
@@ -249,16 +255,14 @@ class FaultInjector:
 
         previous_count = count_refusals()
         targets = [find_flood_target(self.cluster, host, "shop")]
-        with self.record_agent_interval("overloaded_agent", host, targets=targets, is_starved=True):
-            overload_host(self.cluster, host, duration, targets)
+        self.overload_without_revocation(host, duration, targets, wait_for_starved_run)
         self.event_log.append("counter", name="overload_refusals", value=count_refusals() - previous_count)
 
     def flood_agent(self, host, duration, floods):
         """Each of `floods` is (gateway, protocol, scope), as in find_flood_target."""
         targets = [find_flood_target(self.cluster, host, *flood) for flood in floods]
         limit_count = self.count_log_messages(host, FLOOD_LIMIT_MESSAGE)
-        with self.record_agent_interval("overloaded_agent", host, targets=targets, is_starved=False):
-            overload_host(self.cluster, host, duration, targets, wait_for_cpu_time)
+        self.overload_without_revocation(host, duration, targets, wait_for_cpu_time)
         assert self.count_log_messages(host, FLOOD_LIMIT_MESSAGE) > limit_count, f"{host} did not limit {targets}"
         wait_until(lambda: self.cluster.get_metric(host, "blocknat_agent_flood_limits") == 0,
                    description=f"the end of the flood limits of {host}")
