@@ -1,4 +1,4 @@
-"""Measures the agent daemon on a development cluster: idle cost, handover pause and the user-space device path.
+"""Measures the agent daemon on a development cluster: idle cost and the user-space device path.
 
 Run it as root from the repository, after scripts/build: /usr/bin/python3 -m bench.agent.measure
 """
@@ -19,7 +19,6 @@ from collections.abc import Iterator
 from bench.nftables.testbed import Testbed
 
 SERVER_ADDRESS = "198.51.100.1"
-INBOUND_PACKETS = 'blocknat_agent_packets_total{direction="inbound"}'
 # The pause keeps most first packets from overflowing the agent's socket.
 CREATE_FLOWS = """/usr/bin/python3 -c '
 import socket, time
@@ -29,7 +28,7 @@ for _ in range({flow_count} // 500):
         client.sendto(b"", ("198.51.100.1", port))
     time.sleep(0.002)
 '"""
-# Without ICMP errors for the flows of CREATE_FLOWS, the only inbound packets are those of iperf3.
+# Without ICMP errors for the flows of CREATE_FLOWS, they get no replies.
 DROP_FLOWS = "nft 'table ip silent { chain input { type filter hook input priority 0; udp dport 1000-1499 drop; }; }'"
 # iperf3 does not repeat its UDP handshake, so the floods of 64-byte datagrams must not start before it.
 DELAY_FLOODS = """nft 'table ip delay {
@@ -43,7 +42,6 @@ class AgentCluster(Testbed):
 
     def __init__(self, directory: str) -> None:
         super().__init__(directory=directory, system="blocknat")
-        self.log_path = pathlib.Path(directory, "dev-cluster/logs/host-0.log")
         self.process_id = 0
         self.metrics_endpoint = ""
         self.iperf_ports = itertools.count(5201)
@@ -80,18 +78,6 @@ class AgentCluster(Testbed):
 
     def count_live_flows(self) -> float:
         return self.read_metric("blocknat_agent_live_flows")
-
-    def list_pauses(self) -> list[int]:
-        return [int(value) for value in re.findall(r"pause_ms=(\d+)", self.log_path.read_text())]
-
-    def hand_over(self) -> None:
-        previous_count = len(self.list_pauses())
-        os.kill(self.process_id, signal.SIGHUP)
-        deadline = time.monotonic() + 60
-        while len(self.list_pauses()) == previous_count:
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"no handover within 60 s:\n{self.log_path.read_text()}")
-            time.sleep(0.5)
 
     def run_iperf(self, vm_index: int, options: str) -> dict[str, float]:
         """Returns the receiver's totals."""
@@ -132,35 +118,6 @@ def measure_idle_cost(repeat_count: int) -> None:
                       f"private_mb={cluster.read_private_megabytes():.2f}")
 
 
-def measure_handover(repeat_count: int) -> None:
-    for mode, flow_count in itertools.product(("off", "on"), (10_000, 1_000_000)):
-        with open_cluster(20, f"--fast-path={mode}") as cluster:
-            cluster.open_flows(20)
-            cluster.run_shell("vm-0", CREATE_FLOWS.format(flow_count=flow_count))
-            flows_before = cluster.count_live_flows()
-            for _ in range(repeat_count):
-                cluster.hand_over()
-            print(f"handover fast_path={mode} flows={flows_before:.0f}->{cluster.count_live_flows():.0f} "
-                  f"pause_ms={cluster.list_pauses()}")
-
-
-def measure_table_growth(repeat_count: int) -> None:
-    """Opens enough flows for all three steps of growth, beside a UDP download of 20,000 packets/s."""
-    for _ in range(repeat_count):
-        with open_cluster(20, "--fast-path=on") as cluster, concurrent.futures.ThreadPoolExecutor(1) as executor:
-            cluster.open_flows(20)
-            cluster.run_shell("internet", DROP_FLOWS)
-            download = executor.submit(cluster.run_iperf, 1, "-Ru -b10240k -l64 -w4M -t15")
-            time.sleep(1)
-            initial_count = cluster.read_metric(INBOUND_PACKETS)
-            cluster.run_shell("vm-0", CREATE_FLOWS.format(flow_count=990_000))
-            result = download.result()
-            pauses = re.findall(r"grew to flow_capacity=\d+ in (\d+) ms", cluster.log_path.read_text())
-            user_space_count = cluster.read_metric(INBOUND_PACKETS) - initial_count
-            print(f"growth flows={cluster.count_live_flows():.0f} pause_ms={','.join(pauses)} "
-                  f"user_space_packets={user_space_count:.0f} lost={result['lost_packets']}/{result['packets']}")
-
-
 def measure_device_path(repeat_count: int) -> None:
     vm_count = 4
     workloads = [("tcp_up_gbit", 1, "", 1e9), ("tcp_down_gbit", 1, "-R", 1e9),
@@ -186,8 +143,7 @@ def measure_device_path(repeat_count: int) -> None:
 
 
 def main() -> None:
-    measurements = {"idle": measure_idle_cost, "handover": measure_handover, "devices": measure_device_path,
-                    "growth": measure_table_growth}
+    measurements = {"idle": measure_idle_cost, "devices": measure_device_path}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--only", choices=measurements, action="append", help="run this measurement (default: all)")
     parser.add_argument("--repeats", type=int, default=3)

@@ -90,7 +90,6 @@ class Testbed:
         mode = "on" if self.system == "blocknat" else "off"
         self.run_dev("up", "--hosts=1", "--borders=1", "--controllers=1", "--file=-",
                      f"--agent-argument=--fast-path={mode}", f"--border-argument=--fast-path={mode}",
-                     f"--agent-argument=--fast-path-flows={settings.flow_capacity}",
                      input_text=REGION % settings.gateway_fields)
         for namespace in ("vm", "host-0", "underlay", "router"):
             process_id = self.run_shell(namespace, "sleep infinity >/dev/null 2>&1 & echo $!").strip()

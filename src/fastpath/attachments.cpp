@@ -79,19 +79,6 @@ void Attachments::detach_program(unsigned interface_index,
   });
 }
 
-void Attachments::replace_programs(const std::map<int, int>& replacements,
-                                   const std::function<void()>& on_replaced) {
-  loop_.post([=, this] {
-    for (auto& [interface_index, request] : requests_) {
-      if (replacements.contains(request.program_descriptor)) {
-        request.program_descriptor = replacements.at(request.program_descriptor);
-        apply_request(request);
-      }
-    }
-    on_replaced();
-  });
-}
-
 void Attachments::detach_inherited_programs(const std::function<void()>& on_detached) {
   loop_.post([=, this] {
     if (pins_) {

@@ -29,14 +29,11 @@ class Attachments {
   ~Attachments();
 
   /// Replaces an earlier request for the interface. `program_descriptor` must outlive this object
-  /// or its replacement. The callbacks run on the other thread.
+  /// or the next request. The callbacks run on the other thread.
   void attach_program(int program_descriptor, unsigned interface_index, Hook hook,
                       const std::function<void()>& on_attached = {},
                       Position position = Position::Last);
   void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {});
-  /// Atomically replaces each attached program whose descriptor is a key of `replacements`.
-  void replace_programs(const std::map<int, int>& replacements,
-                        const std::function<void()>& on_replaced);
   /// Detaches a predecessor's programs from the interfaces and hooks that have no request.
   void detach_inherited_programs(const std::function<void()>& on_detached = {});
 

@@ -18,18 +18,6 @@ int print_library_message(libbpf_print_level level, const char* format, va_list 
 
 }  // namespace
 
-bool HashMap::store_value(std::uint32_t key, const void* value) const {
-  if (bpf_map_update_elem(descriptor_, &key, value, BPF_ANY) != 0) {
-    erase_key(key);
-    return false;
-  }
-  return true;
-}
-
-void HashMap::erase_key(std::uint32_t key) const {
-  bpf_map_delete_elem(descriptor_, &key);
-}
-
 Result<BpfObject> BpfObject::load(std::span<const std::uint8_t> file,
                                   const std::map<std::string, std::uint32_t>& capacities,
                                   const std::map<std::string, int>& shared_descriptors,

@@ -13,19 +13,6 @@ struct bpf_object;
 
 namespace blocknat::fastpath {
 
-/// A BPF hash map with 32-bit keys. It does not own the descriptor.
-class HashMap {
- public:
-  explicit HashMap(int descriptor) : descriptor_(descriptor) {}
-
-  /// Replaces the value atomically. After a failure, which returns false, `key` is absent.
-  bool store_value(std::uint32_t key, const void* value) const;
-  void erase_key(std::uint32_t key) const;
-
- private:
-  int descriptor_;
-};
-
 /// The programs and maps of one BPF object file, loaded into the kernel. Every name passed to a
 /// method must exist in the file. Copies share the object.
 class BpfObject {
@@ -52,9 +39,6 @@ class BpfObject {
     const MappedArray& array = arrays_.at(name);
     return {static_cast<Element*>(array.memory.get()), array.element_count};
   }
-
-  /// Keeps the result of get_array valid after the object's destruction.
-  std::shared_ptr<void> retain_array(const char* name) const { return arrays_.at(name).memory; }
 
   /// Returns the sum of the `counters` map over all CPUs.
   Counters read_counters() const;

@@ -27,8 +27,6 @@ class PinDirectory {
   std::vector<std::string> list_names(std::string_view prefix = "") const;
 
   const std::filesystem::path& get_path() const { return path_; }
-  /// Returns the descriptor that keeps a private file system alive, or -1.
-  int get_mount_descriptor() const { return mount_ ? mount_->get() : -1; }
 
  private:
   std::filesystem::path path_;

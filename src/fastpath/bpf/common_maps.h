@@ -33,11 +33,6 @@ struct EthernetAddresses {
   MacWords source;
 
   constexpr bool operator==(const EthernetAddresses&) const = default;
-
-  constexpr bool is_reverse_of(const EthernetAddresses& other) const {
-    return is_same_mac_address(destination, other.source) &&
-           is_same_mac_address(source, other.destination);
-  }
 };
 
 /// The result of a route and neighbor lookup by the daemon. All zero if either failed.
