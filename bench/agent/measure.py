@@ -8,10 +8,8 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
-import os
 import pathlib
 import re
-import signal
 import tempfile
 import time
 from collections.abc import Iterator
