@@ -202,6 +202,7 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
     if (auto checkpoint = memory_->load_checkpoint(hosts.front().name);
         checkpoint && checkpoints.empty()) {
       checkpoints.push_back(std::move(*checkpoint));
+      memory_->record_resume_start();
     } else {
       memory_->erase();
     }
@@ -226,6 +227,9 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
     if (checkpoints[index].incarnation() != 0) {
       BLOCKNAT_RETURN_IF_ERROR(core_->resume_host(index, checkpoints[index], get_monotonic_time()));
     }
+  }
+  if (memory_) {
+    memory_->record_resume_end();
   }
   if (declaration_file_ && !core_->get_hosts().front()->is_registered()) {
     if (const std::optional<proto::HostConfig> config = declaration_file_->load_declaration()) {

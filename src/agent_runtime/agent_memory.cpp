@@ -15,6 +15,10 @@ namespace {
 
 constexpr const char* kCheckpointPrefix = "checkpoint-";
 
+/// The region that counts the resumptions that have not ended.
+constexpr const char* kAttemptsName = "resume-attempts";
+constexpr std::uint8_t kMaxAttemptCount = 10;
+
 std::string get_checkpoint_prefix() {
   return fmt::format("{}{}-{}-", kCheckpointPrefix, flow::kLayoutVersion,
                      fastpath::kMapLayoutVersion);
@@ -84,6 +88,12 @@ Status AgentMemory::open_file(const std::filesystem::path& path) {
 
 std::optional<proto::HandoverHost> AgentMemory::load_checkpoint(
     const std::string& host_name) const {
+  if (const std::optional<Region> attempts = regions_->find_region(kAttemptsName);
+      attempts && attempts->bytes[0] >= std::byte{kMaxAttemptCount}) {
+    spdlog::error("discarding the flows: {} agents in a row have failed to resume them",
+                  kMaxAttemptCount);
+    return std::nullopt;
+  }
   const std::string_view bytes = checkpoints_->get_checkpoint();
   proto::HandoverHost checkpoint;
   if (!checkpoint.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) ||
@@ -91,6 +101,18 @@ std::optional<proto::HandoverHost> AgentMemory::load_checkpoint(
     return std::nullopt;
   }
   return checkpoint;
+}
+
+void AgentMemory::record_resume_start() {
+  if (const std::optional<Region> attempts = regions_->find_region(kAttemptsName)) {
+    ++reinterpret_cast<std::uint8_t&>(attempts->bytes[0]);
+  } else {
+    std::ignore = regions_->create_region(kAttemptsName, 1, sizeof(std::uint64_t));
+  }
+}
+
+void AgentMemory::record_resume_end() {
+  regions_->remove_region(kAttemptsName);
 }
 
 Status AgentMemory::save_checkpoint(const proto::HandoverHost& checkpoint) {

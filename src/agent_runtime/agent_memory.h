@@ -26,6 +26,10 @@ class AgentMemory {
 
   /// Returns nothing unless a predecessor with this memory layout had an incarnation of the host.
   std::optional<proto::HandoverHost> load_checkpoint(const std::string& host_name) const;
+  /// Call these around each use of a checkpoint. After several processes in a row have ended
+  /// between the two, the memory counts as damaged, and load_checkpoint returns nothing.
+  void record_resume_start();
+  void record_resume_end();
   Status save_checkpoint(const proto::HandoverHost& checkpoint);
   /// Stops every predecessor's programs, and frees their tables. When it returns, no packet can
   /// pass under their leases (S7). The table store must not be open.

@@ -94,6 +94,20 @@ TEST_P(AgentMemoryTest, TableIsZeroedWhenItsNumberIsReusedAtOnce) {
   EXPECT_LT(status.st_blocks * 512, 100'000);
 }
 
+TEST_P(AgentMemoryTest, CheckpointIsDiscardedOnlyIfManyResumptionsInARowDoNotEnd) {
+  ASSERT_TRUE(open_memory()->save_checkpoint(make_checkpoint(1)));
+  for (const bool is_ended : {true, false}) {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      const auto memory = open_memory();
+      memory->record_resume_start();
+      if (is_ended) {
+        memory->record_resume_end();
+      }
+    }
+    EXPECT_EQ(open_memory()->load_checkpoint("host-0").has_value(), is_ended);
+  }
+}
+
 TEST_P(AgentMemoryTest, SecondAgentGetsOtherMemory) {
   const auto first = open_memory();
   ASSERT_TRUE(first->save_checkpoint(make_checkpoint(1)));
