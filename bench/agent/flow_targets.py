@@ -82,8 +82,12 @@ def measure_memory(options: argparse.Namespace) -> None:
               f"live_flows={cluster.count_live_flows():.0f}")
         while cluster.count_live_flows() > 0:
             time.sleep(1)
+        expiry_time = time.monotonic()
+        while cluster.read_metric("blocknat_agent_held_tuples") > 0:
+            time.sleep(1)
+        print(f"  holds ended {time.monotonic() - expiry_time:.0f}s after the last flow")
         for seconds in range(0, 61, 15):
-            print(f"  {seconds}s after expiry: mb={cluster.read_total_megabytes():.1f}", flush=True)
+            print(f"  {seconds}s after the holds: mb={cluster.read_total_megabytes():.1f}", flush=True)
             time.sleep(15 if seconds < 60 else 0)
 
 

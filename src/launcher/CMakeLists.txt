@@ -1,1 +1,1 @@
-blocknat_add_library(launcher DEPENDS blocknat_io blocknat_pki)
+blocknat_add_library(launcher DEPENDS blocknat_fastpath blocknat_io blocknat_pki)

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "fastpath/program_link.h"
 #include "io/detached_mount.h"
 #include "launcher/node_arguments.h"
 
@@ -90,6 +91,11 @@ Status NodeProcess::kill() {
 Status NodeProcess::power_off() {
   const Status status = kill();
   if (memory_file_.is_valid()) {
+    // The kernel would detach them only some time after the end of their file system.
+    if (const auto pins = fastpath::PinDirectory::open(get_descriptor_path(pin_mount_.get()));
+        pins && spec_.network_namespace >= 0) {
+      fastpath::detach_pinned_programs(*pins);
+    }
     create_memory();
   }
   return status;

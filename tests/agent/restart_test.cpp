@@ -120,8 +120,10 @@ TEST_F(RestartTest, DISABLED_RecordsTheStateOfThisRelease) {
   const flow::VmState& state = *table_store->find_state(vm_index);
   const flow::Bucket* buckets = table_store->find_table(vm_index, state.tables.current_table);
   ASSERT_TRUE(write_file_durably("agent.checkpoint", checkpoint.SerializeAsString()));
-  ASSERT_TRUE(write_file_durably("agent.vm_state", {reinterpret_cast<const char*>(&state), sizeof state}));
-  ASSERT_TRUE(write_file_durably("agent.table", {reinterpret_cast<const char*>(buckets), state.tables.bucket_count * sizeof *buckets}));
+  ASSERT_TRUE(
+      write_file_durably("agent.vm_state", {reinterpret_cast<const char*>(&state), sizeof state}));
+  ASSERT_TRUE(write_file_durably("agent.table", {reinterpret_cast<const char*>(buckets),
+                                                 state.tables.bucket_count * sizeof *buckets}));
   ASSERT_TRUE(write_file_durably("agent.port", std::to_string(public_port)));
 }
 

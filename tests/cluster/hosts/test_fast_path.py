@@ -297,6 +297,13 @@ def test_program_of_a_dead_agent_answers_arp_and_refuses_what_it_cannot_open(sta
         client.recv(100)
 
 
+def test_powered_off_host_forwards_nothing(start_cluster):
+    cluster = start_cluster()
+    flow = UdpFlow(cluster)
+    cluster.run_cli("dev", "power-off", "host-0")
+    assert flow.count_open_directions() == 0
+
+
 def test_detach_stops_the_programs_of_a_stopped_agent(start_cluster):
     cluster = start_cluster()
     flow = UdpFlow(cluster)
