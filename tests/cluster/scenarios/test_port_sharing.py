@@ -1,8 +1,11 @@
 """Floors, the reserve and recall on real daemons, with a short reuse delay. scenarios/ports/ has the full size."""
 
-from sim_runner import run_scenario
+import pytest
 
-# The floors take 880 of the 1,008 blocks, so that a low rate drains the pool.
+from sim_runner import SCENARIO_DIRECTORY, run_scenario
+
+# The floors take 880 of the 1,008 blocks, so that a low rate drains the pool. A VM reuses its closed
+# tuples at once, so only live connections use up its ports.
 CRAWLERS_SCENARIO = """
 name: crawlers
 seed: 4
@@ -11,17 +14,11 @@ topology:
   borders: 1
   hosts: 4
   tenants:
-    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1408, reuse_delay: 8s}}
+    - {name: shop, vms: 40, addresses: 1, gateway: {min_ports_per_vm: 1400, reuse_delay: 1s}}
 traffic:
-  - {name: crawler, tenants: shop, vms: {first: 0, count: 1}, protocol: tcp, rate: 2000, destinations: {count: 1}}
-  - {name: neighbours, tenants: shop, vms: {first: 1, count: 38}, protocol: tcp, rate: 190, destinations: {count: 1}}
-  - name: light
-    tenants: shop
-    vms: {first: 39, count: 1}
-    protocol: tcp
-    rate: 180
-    destinations: {count: 1}
-    start: 7s
+  - &crawler {name: crawler, tenants: shop, vms: {first: 0, count: 1}, rate: 2000, lifetime: {median: 8s}}
+  - {<<: *crawler, name: neighbours, vms: {first: 1, count: 38}, rate: 190}
+  - {<<: *crawler, name: light, vms: {first: 39, count: 1}, rate: 180, start: 7s}
 expect:
   crawler: {min_refused_fraction: 0.2}
   neighbours: {max_refused_fraction: 0}
@@ -36,3 +33,11 @@ def test_crawler_gets_most_shared_ports_and_no_neighbour_is_refused(tmp_path):
     shared_port_count = (1008 - 880) * 64
     before_first_reuse = next(sample for sample in report["timeline"] if sample["at_ms"] >= 7000)
     assert before_first_reuse["classes"]["crawler"]["established"] >= 1408 + 0.8 * shared_port_count
+
+
+@pytest.mark.parametrize("name", ["time-wait", "dns"])
+def test_reused_tuples_cause_no_refusal_or_stall(tmp_path, name):
+    report = run_scenario(SCENARIO_DIRECTORY / f"ports/{name}.yaml", tmp_path)
+
+    assert report["total"]["established"] == report["total"]["offered"] > 0
+    assert report["events"]["time_wait_conflicts"] == 0

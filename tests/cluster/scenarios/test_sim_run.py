@@ -49,7 +49,7 @@ def test_report_accounts_for_every_connection_and_border(tmp_path):
 def test_promises_hold_through_every_fault_action(tmp_path):
     report = run_scenario(SCENARIO_DIRECTORY / "every-fault.yaml", tmp_path)
 
-    assert report["max_reply_gap_ms"] >= 100, "killing two borders must lose replies"
+    assert report["max_reply_gap_ms"] >= 50, "the router leaves a killed border only 70 ms after its last hello"
     assert report["convergence_ms"] > 0
     assert report["classes"]["abandon"]["unanswered"] > 0
 
@@ -81,6 +81,15 @@ def test_only_the_test_program_has_fault_injection(role):
         program = pathlib.Path(BLOCKNAT).with_name(f"blocknat-{role}{suffix}")
         assert ("--link-faults" in subprocess.check_output([program, "--help"], text=True)) == is_expected
         assert (b"not a link fault file" in program.read_bytes()) == is_expected
+
+
+def test_deployed_agent_serves_one_host(tmp_path):
+    result = subprocess.run(
+        [pathlib.Path(BLOCKNAT).with_name("blocknat-agent"), "--check", "--data-directory", tmp_path, "--controller",
+         "127.0.0.1", "--underlay", "127.0.0.1", "--credentials", tmp_path / "a", "--credentials", tmp_path / "b"],
+        capture_output=True, text=True)
+
+    assert result.returncode != 0 and "--credentials: At Most 1" in result.stderr
 
 
 def test_unknown_key_exits_with_status_2(tmp_path):
