@@ -61,6 +61,11 @@ class AgentDaemon final : private AgentEnvironment {
   void save_checkpoint(HostIndex host_index, const proto::HandoverHost& checkpoint) override;
   void save_declaration(HostIndex host_index, const proto::HostConfig& config) override;
   std::size_t discard_queued_packets() override;
+  void visit_kernel_first_packets(const FirstPacketVisitor& visit) const override {
+    if (fast_path_driver_) {
+      fast_path_driver_->visit_first_packets(visit);
+    }
+  }
   std::uint64_t query_tunnel_loss_count() const override {
     return tunnel_socket_->query_loss_count();
   }

@@ -15,6 +15,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from typing import Any
 
 TEST_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "tests"
@@ -36,13 +37,32 @@ class Fault:
     percent: float = 100
 
 
+MACHINE_DEATH = Fault("machine dead", 1, list(itertools.product(SIDES, DIRECTIONS)))
 FAULTS = [
     Fault("daemon killed", 4, []),
-    Fault("machine dead", 1, list(itertools.product(SIDES, DIRECTIONS))),
+    MACHINE_DEATH,
     *(Fault(f"{side} cut", 1, list(itertools.product([side], DIRECTIONS))) for side in SIDES),
     *(Fault(f"{percent}% of {side} {direction}", duration, [(side, direction)], percent)
       for (percent, duration), side, direction in itertools.product([(20, 3), (2, 7)], SIDES, DIRECTIONS)),
 ]
+
+
+@contextlib.contextmanager
+def start_routed_cluster(*arguments: str) -> Iterator[Any]:
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = dev_cluster.DevCluster(directory).start("--borders", 3, "--external-routing", *arguments)
+        try:
+            with routing.run_bird(cluster):
+                yield cluster
+        finally:
+            cluster.stop()
+
+
+def inject_fault(cluster: Any, border_index: int, fault: Fault, start_time: int, repairs: contextlib.ExitStack) -> None:
+    """Damages the links of `fault` from the wall-clock second `start_time` on, until `repairs` is closed."""
+    for side, direction in fault.damaged_links:
+        repairs.enter_context(
+            routing.drop_border_frames(cluster, border_index, side, direction, fault.percent, start_time))
 
 
 def measure_fault(cluster: Any, border_index: int, fault: Fault) -> float:
@@ -50,9 +70,7 @@ def measure_fault(cluster: Any, border_index: int, fault: Fault) -> float:
     with datagram_streams.DatagramStreams(cluster, SEND_INTERVAL, flows_per_vm=6) as streams:
         start_time = math.ceil(time.time()) + 2
         with contextlib.ExitStack() as repairs:
-            for side, direction in fault.damaged_links:
-                repairs.enter_context(
-                    routing.drop_border_frames(cluster, border_index, side, direction, fault.percent, start_time))
+            inject_fault(cluster, border_index, fault, start_time, repairs)
             time.sleep(start_time - time.time())
             if not fault.damaged_links:
                 cluster.run_cli("dev", "kill", f"border-{border_index}")
@@ -71,16 +89,11 @@ def main() -> None:
     for fault in FAULTS:
         if options.pattern not in fault.name:
             continue
-        with tempfile.TemporaryDirectory() as directory:
-            cluster = dev_cluster.DevCluster(directory).start("--borders", 3, "--external-routing")
-            durations = []
-            try:
-                with routing.run_bird(cluster):
-                    for repeat_index in range(options.repeats):
-                        routing.wait_for_next_hops(cluster, routing.ALL_BORDERS)
-                        durations.append(measure_fault(cluster, repeat_index % 3, fault))
-            finally:
-                cluster.stop()
+        durations = []
+        with start_routed_cluster() as cluster:
+            for repeat_index in range(options.repeats):
+                routing.wait_for_next_hops(cluster, routing.ALL_BORDERS)
+                durations.append(measure_fault(cluster, repeat_index % 3, fault))
         print(f"{fault.name:26} median {statistics.median(durations):5.0f} ms  all:",
               *(f"{value:.0f}" for value in durations), flush=True)
 

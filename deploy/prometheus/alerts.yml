@@ -197,6 +197,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No border announces a public address of a gateway that has VMs.
+      - alert: BlocknatAddressProbesFail
+        expr: count(blocknat_agent_unreachable_addresses > 0 or blocknat_agent_addresses_unverified == 1) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The router does not return the address probes of {{ $value }} hosts.
+
       - alert: BlocknatInboundFlood
         expr: avg_over_time(blocknat_agent_flood_limits[2m]) > 0.5
         labels: {severity: warning}

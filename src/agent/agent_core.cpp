@@ -71,6 +71,9 @@ void AgentCore::handle_kernel_traffic(HostIndex host_index, MonotonicTime curren
 void AgentCore::handle_timeout(MonotonicTime current_time) {
   begin_event(current_time);
   borders_.handle_timeout(current_time);
+  if (const auto round = repeat_schedule_.take_round(current_time)) {
+    repeat_first_packets(*round);
+  }
   // A host that is due again at once waits for the next call, so that packets get a turn.
   std::vector<HostIndex> due_hosts;
   for (; !timers_.empty(); timers_.pop()) {
@@ -92,7 +95,8 @@ void AgentCore::handle_timeout(MonotonicTime current_time) {
 
 MonotonicTime AgentCore::get_next_deadline() const {
   const MonotonicTime host_deadline = timers_.empty() ? kNoDeadline : timers_.top().first;
-  return std::max(last_event_time_, std::min(host_deadline, borders_.get_next_deadline()));
+  return std::max(last_event_time_, std::min({host_deadline, borders_.get_next_deadline(),
+                                              repeat_schedule_.get_next_deadline()}));
 }
 
 Status AgentCore::resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
@@ -111,6 +115,7 @@ void AgentCore::apply_stored_declaration(HostIndex host_index, const proto::Host
 }
 
 bool AgentCore::begin_event(MonotonicTime current_time) {
+  border_selector_.get_first_packets().advance_time(current_time);
   const MonotonicTime deadline = get_next_deadline();
   const Duration lateness = current_time > deadline ? current_time - deadline : 0s;
   // The stall may have begun at any time after the last event.
@@ -204,6 +209,10 @@ void AgentCore::apply_border_changes(MonotonicTime current_time) {
     return;
   }
   border_generation_ = borders_.get_generation();
+  if (std::exchange(border_failure_count_, borders_.get_failure_count()) !=
+      borders_.get_failure_count()) {
+    repeat_schedule_.record_failure(current_time);
+  }
   const bool was_reachable =
       std::exchange(are_borders_reachable_, borders_.count_forwarding_borders() > 0);
   const MonotonicTime last_reply_time = borders_.get_last_reply_time().value_or(current_time);

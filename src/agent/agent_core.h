@@ -9,6 +9,7 @@
 #include "agent/flood_limiter.h"
 #include "agent/host_agent.h"
 #include "agent/load_shedder.h"
+#include "agent/repeat_schedule.h"
 
 namespace blocknat::agent {
 
@@ -28,6 +29,7 @@ std::string_view to_string(IngressDrop reason);
 struct AgentCounters {
   nat::ReasonCounters<IngressDrop> drops;
   std::uint64_t stalls = 0;
+  std::uint64_t repeated_packets = 0;
 };
 
 /// All protocol logic of one agent process: one or more hosts that share a tunnel socket and a
@@ -120,6 +122,7 @@ class AgentCore {
                            MonotonicTime current_time);
   void forward_outbound_batch(MonotonicTime current_time);
   void forward_inbound_batch(MonotonicTime current_time);
+  void repeat_first_packets(const RepeatSchedule::Round& round);
 
   AgentEnvironment& environment_;
   Bundler tunnel_;
@@ -138,6 +141,8 @@ class AgentCore {
   std::array<HostIndex, kBatchSize> batch_hosts_{};
   std::size_t batch_size_ = 0;
 
+  RepeatSchedule repeat_schedule_;
+  std::uint64_t border_failure_count_ = 0;
   std::uint64_t border_generation_ = 0;
   bool are_borders_reachable_ = true;
   MonotonicTime last_event_time_;

@@ -85,6 +85,25 @@ void BorderMonitor::publish_change() {
   selector_.select_borders(candidates, rendezvous_key_);
 }
 
+bool BorderMonitor::can_probe_addresses() const {
+  const BorderSelection& selection = selector_.get_selection();
+  return selection.is_empty || std::ranges::any_of(selection.indexes, [this](std::uint16_t index) {
+           const tunnel::ProbeReply& reply = borders_[index].last_reply;
+           return reply.loops_address_probes || !reply.is_forwarding || !reply.border_id.is_valid();
+         });
+}
+
+void BorderMonitor::send_address_probe(const tunnel::AddressProbe& probe) {
+  const BorderSelection& selection = selector_.get_selection();
+  for (std::size_t step = 0; step < kSelectedBorderCount && !selection.is_empty; ++step) {
+    const Border& border = borders_[selection.indexes[(probe.token + step) % kSelectedBorderCount]];
+    if (border.last_reply.loops_address_probes) {
+      tunnel::append_control(tunnel_, border.endpoint, probe);
+      return;
+    }
+  }
+}
+
 void BorderMonitor::probe_selected(const tunnel::Probe& sender, MonotonicTime current_time) {
   const BorderSelection& selection = selector_.get_selection();
   if (selection.is_empty) {
@@ -347,6 +366,9 @@ void BorderMonitor::update_health(Border& border) {
   // What is known of the other borders may be many seconds old. A notice reaches every host at
   // once, and so must not make each of them probe every border.
   is_scan_requested_ |= health > border.health && health != BorderHealth::ReportedDown;
+  const bool has_failed = border.health < BorderHealth::ReportedDown &&
+                          (health == BorderHealth::ReportedDown || health == BorderHealth::Silent);
+  failure_count_ += has_failed ? 1 : 0;
   border.health = health;
   publish_change();
   if (log_budget_.try_consume_token(current_time_, kLogRate)) {

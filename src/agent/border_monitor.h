@@ -47,6 +47,14 @@ class BorderMonitor {
   /// Increases whenever the membership or a border's health changes.
   std::uint64_t get_generation() const { return generation_; }
 
+  /// Increases whenever a border that seemed to work is reported down or falls silent.
+  std::uint64_t get_failure_count() const { return failure_count_; }
+
+  /// Returns false if the selected borders have answered that they loop no address probes.
+  bool can_probe_addresses() const;
+  /// Does nothing until a selected border has answered that it loops them.
+  void send_address_probe(const tunnel::AddressProbe& probe);
+
   /// Probes the borders of a host that has traffic, if they are due. `sender` identifies the host.
   void probe_selected(const tunnel::Probe& sender, MonotonicTime current_time);
   /// Proves that the host is alive (S7), and discovers borders that have recovered.
@@ -127,6 +135,7 @@ class BorderMonitor {
   /// The host that last caused a probe. Retries and scans are sent in its name.
   tunnel::Probe sender_;
   std::uint64_t generation_ = 1;
+  std::uint64_t failure_count_ = 0;
   std::uint64_t probe_count_ = 0;
   std::uint64_t rotation_count_ = 0;
   bool is_scan_requested_ = false;

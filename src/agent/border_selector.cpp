@@ -10,8 +10,9 @@ namespace blocknat::agent {
 namespace {
 
 /// Requires a candidate whose health is `worst_health` or better.
-BorderSelection::Indexes rank_borders(std::span<const BorderCandidate> candidates,
-                                      std::uint64_t rendezvous_key, BorderHealth worst_health) {
+std::array<std::uint16_t, kRankedBorderCount> rank_borders(
+    std::span<const BorderCandidate> candidates, std::uint64_t rendezvous_key,
+    BorderHealth worst_health) {
   std::vector<std::pair<std::uint64_t, std::uint16_t>> ranking;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     if (candidates[index].health <= worst_health) {
@@ -19,8 +20,8 @@ BorderSelection::Indexes rank_borders(std::span<const BorderCandidate> candidate
     }
   }
   std::ranges::sort(ranking, std::greater());
-  BorderSelection::Indexes indexes{};
-  for (std::size_t slot = 0; slot < kSelectedBorderCount; ++slot) {
+  std::array<std::uint16_t, kRankedBorderCount> indexes{};
+  for (std::size_t slot = 0; slot < kRankedBorderCount; ++slot) {
     indexes[slot] = ranking[slot % ranking.size()].second;
   }
   return indexes;
@@ -43,13 +44,16 @@ void BorderSelector::select_borders(std::span<const BorderCandidate> candidates,
   const BorderHealth best_health =
       std::ranges::min_element(candidates, {}, &BorderCandidate::health)->health;
   selection_.is_empty = false;
-  selection_.preferred_indexes =
+  const auto preferred_ranking =
       rank_borders(candidates, rendezvous_key, BorderHealth::NotForwarding);
-  selection_.indexes = best_health < BorderHealth::Silent
+  const auto ranking = best_health < BorderHealth::Silent
                            ? rank_borders(candidates, rendezvous_key, best_health)
-                           : selection_.preferred_indexes;
-  for (std::size_t slot = 0; slot < kSelectedBorderCount; ++slot) {
-    selection_.endpoints[slot] = candidates[selection_.indexes[slot]].endpoint;
+                           : preferred_ranking;
+  std::copy_n(preferred_ranking.begin(), kSelectedBorderCount,
+              selection_.preferred_indexes.begin());
+  std::copy_n(ranking.begin(), kSelectedBorderCount, selection_.indexes.begin());
+  for (std::size_t slot = 0; slot < kRankedBorderCount; ++slot) {
+    selection_.endpoints[slot] = candidates[ranking[slot]].endpoint;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "agent/first_packet_log.h"
 #include "protocol/tunnel.h"
 
 namespace blocknat::agent {
@@ -30,6 +31,8 @@ struct BorderCandidate {
 };
 
 inline constexpr std::size_t kSelectedBorderCount = 2;
+/// The selected borders, and those that a kernel program uses if they fail.
+inline constexpr std::size_t kRankedBorderCount = 4;
 
 struct BorderSelection {
   /// Indexes into the candidates of BorderSelector::select_borders.
@@ -39,7 +42,8 @@ struct BorderSelection {
   Indexes indexes{};
   /// The selection if every border were healthy.
   Indexes preferred_indexes{};
-  std::array<Endpoint, kSelectedBorderCount> endpoints{};
+  /// The first kSelectedBorderCount are those of `indexes`.
+  std::array<Endpoint, kRankedBorderCount> endpoints{};
 };
 
 /// Selects the border for each packet that one tunnel socket sends. Hosts that share the socket
@@ -52,8 +56,16 @@ class BorderSelector {
   void select_borders(std::span<const BorderCandidate> candidates, std::uint64_t rendezvous_key);
   const BorderSelection& get_selection() const { return selection_; }
 
+  FirstPacketLog& get_first_packets() { return first_packets_; }
+
   /// Queues `packet` for a selected border. Returns false if no border is declared.
   bool send_packet(HostId host_id, LeaseId lease_id, std::span<const std::uint8_t> packet) {
+    first_packets_.record_packet(host_id, lease_id, packet);
+    return repeat_packet(host_id, lease_id, packet);
+  }
+
+  /// Like send_packet, but does not record a first packet.
+  bool repeat_packet(HostId host_id, LeaseId lease_id, std::span<const std::uint8_t> packet) {
     if (selection_.is_empty) [[unlikely]] {
       return false;
     }
@@ -67,6 +79,7 @@ class BorderSelector {
  private:
   Bundler& tunnel_;
   BorderSelection selection_;
+  FirstPacketLog first_packets_;
 };
 
 }  // namespace blocknat::agent

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "agent/first_packet_log.h"
 #include "agent/nat/status.h"
 #include "base/ids.h"
 #include "protocol/control.pb.h"
@@ -38,6 +39,9 @@ class AgentEnvironment {
   virtual std::size_t discard_queued_packets() = 0;
   /// Returns a count that changes whenever the tunnel socket loses received datagrams to overload.
   virtual std::uint64_t query_tunnel_loss_count() const { return 0; }
+
+  /// Visits the first packets that kernel programs have recently sent.
+  virtual void visit_kernel_first_packets(const FirstPacketVisitor& /*visit*/) const {}
 
   /// See DiagnosticsRequest.reload_id. Returns the status after the request.
   virtual proto::ReloadStatus request_reload(std::uint64_t /*reload_id*/) { return {}; }

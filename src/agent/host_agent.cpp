@@ -32,7 +32,8 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       vms_(index, translator_, services.ports, services.environment),
       leases_(translator_),
       demands_(translator_),
-      scheduler_(combine_hashes(options.seed, 3), current_time) {
+      scheduler_(combine_hashes(options.seed, 3), current_time),
+      addresses_(combine_hashes(options.seed, 7)) {
   session_.handle_close(current_time);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
 }
@@ -350,6 +351,34 @@ void HostAgent::start_heartbeat(MonotonicTime current_time) {
   const nat::TranslatorCounters counters = translator_.get_counters();
   const bool has_live_flows = counters.live_flow_count + counters.held_tuple_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
+  probe_addresses(counters.inbound_packets, current_time);
+}
+
+void HostAgent::probe_addresses(std::uint64_t reply_count, MonotonicTime current_time) {
+  const std::vector<Ipv4Address> addresses = translator_.list_public_addresses();
+  AddressMonitor::Heartbeat heartbeat{.host_id = probe_.host_id,
+                                      .addresses = addresses,
+                                      .reuse_delay = Duration::max(),
+                                      .can_probe = services_.borders.can_probe_addresses(),
+                                      .reply_count = reply_count};
+  for (const proto::GatewayConfig& config : view_.get_config().gateways()) {
+    heartbeat.reuse_delay =
+        std::min<Duration>(heartbeat.reuse_delay, config.gateway().reuse_delay_ms() * 1ms);
+  }
+  const AddressMonitor::Actions actions = addresses_.handle_heartbeat(heartbeat, current_time);
+  for (const auto& [address, is_reachable] : actions.verdicts) {
+    translator_.set_address_reachable(address, is_reachable, current_time);
+  }
+  for (const tunnel::AddressProbe& probe : actions.probes) {
+    services_.borders.send_address_probe(probe);
+  }
+}
+
+void HostAgent::handle_address_probe(const tunnel::AddressProbe& probe,
+                                     MonotonicTime current_time) {
+  if (addresses_.handle_answer(probe)) {
+    translator_.set_address_reachable(probe.public_address, /*is_reachable=*/true, current_time);
+  }
 }
 
 }  // namespace blocknat::agent

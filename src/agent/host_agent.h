@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/address_monitor.h"
 #include "agent/border_monitor.h"
 #include "agent/demand_reporter.h"
 #include "agent/lease_reconciler.h"
@@ -59,6 +60,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void handle_session_close(MonotonicTime current_time);
   void handle_update(const proto::AgentUpdate& update, MonotonicTime current_time);
   void handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced, MonotonicTime current_time);
+  void handle_address_probe(const tunnel::AddressProbe& probe, MonotonicTime current_time);
   void handle_witness_query(Ipv4Address source, const tunnel::WitnessQuery& query,
                             MonotonicTime current_time);
   /// Excludes `duration`, in which the process did not run, from every timeout and hold.
@@ -102,6 +104,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const VmReconciler& get_vms() const { return vms_; }
   const LeaseReconciler& get_leases() const { return leases_; }
   const DemandReporter& get_demands() const { return demands_; }
+  const AddressMonitor& get_addresses() const { return addresses_; }
   const HostCounters& get_counters() const { return counters_; }
   const SharedServices& get_services() const { return services_; }
 
@@ -121,6 +124,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   MonotonicTime get_report_deadline() const;
   void send_report(MonotonicTime current_time);
   void start_heartbeat(MonotonicTime current_time);
+  void probe_addresses(std::uint64_t reply_count, MonotonicTime current_time);
 
   /// Null if HostOptions has a table store.
   std::unique_ptr<nat::HeapTableStore> own_table_store_;
@@ -138,6 +142,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   LeaseReconciler leases_;
   DemandReporter demands_;
   ReportScheduler scheduler_;
+  AddressMonitor addresses_;
   Witness witness_;
   std::vector<proto::AgentQueryResult> query_results_;
   bool has_stored_declaration_ = false;

@@ -151,6 +151,10 @@ void AgentCore::handle_control_frame(Ipv4Address source, const tunnel::Frame& fr
     case tunnel::FrameKind::BorderNotice:
       borders_.handle_notice(frame.get_border_notice(), current_time);
       break;
+    case tunnel::FrameKind::AddressProbe:
+      hosts_[host_index]->handle_address_probe(frame.get_address_probe(), current_time);
+      schedule_host(host_index, hosts_[host_index]->get_next_deadline());
+      break;
     case tunnel::FrameKind::BorderMember:
       borders_.handle_member(frame.get_border_member());
       break;
@@ -220,6 +224,24 @@ void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
       hosts_[host_index]->count_unroutable_packet();
     }
   }
+}
+
+void AgentCore::repeat_first_packets(const RepeatSchedule::Round& round) {
+  const std::uint64_t end_count = counters_.repeated_packets + RepeatSchedule::kMaxPacketsPerRound;
+  const FirstPacketVisitor repeat_packet = [&](const FirstPacket& packet) {
+    if (packet.send_time < round.first_send_time || packet.send_time > round.last_send_time ||
+        counters_.repeated_packets == end_count) {
+      return;
+    }
+    const auto host = host_indexes_.find(packet.host_id);
+    if (host != host_indexes_.end() &&
+        hosts_[host->second]->get_translator().is_flow_unanswered(packet.lease_id, packet.bytes) &&
+        border_selector_.repeat_packet(packet.host_id, packet.lease_id, packet.bytes)) {
+      ++counters_.repeated_packets;
+    }
+  };
+  environment_.visit_kernel_first_packets(repeat_packet);
+  border_selector_.get_first_packets().visit_packets(repeat_packet);
 }
 
 void AgentCore::forward_inbound_batch(MonotonicTime current_time) {

@@ -1,12 +1,13 @@
 #include "agent_runtime/fast_path_driver.h"
 
+#include "fastpath/agent/first_packet_ring.h"
 #include "fastpath/monitoring.h"
 #include "io/clock.h"
 
 namespace blocknat::agent {
 namespace {
 
-static_assert(kSelectedBorderCount == fastpath::kBorderRouteCount);
+static_assert(kRankedBorderCount == fastpath::kBorderRouteCount);
 
 /// Borders in use are probed at the first poll after each BorderMonitor::kTrafficProbeInterval.
 constexpr Duration kPollInterval = BorderMonitor::kTrafficProbeInterval;
@@ -92,7 +93,7 @@ void FastPathDriver::apply_borders() {
       (!routes.has_inherited_routes() ||
        last_poll_time_ >= start_time_ + kRouteInheritanceTimeout)) {
     routes.set_selected_borders(
-        std::span(selection.endpoints).first(selection.is_empty ? 0 : kSelectedBorderCount));
+        std::span(selection.endpoints).first(selection.is_empty ? 0 : kRankedBorderCount));
     border_generation_ = core_.get_borders().get_generation();
   }
 }
@@ -111,6 +112,12 @@ void FastPathDriver::read_events() {
     core_.handle_kernel_signal(0, current_time);
   }
   handlers_.on_core_input();
+}
+
+void FastPathDriver::visit_first_packets(const FirstPacketVisitor& visit) const {
+  fastpath::visit_first_packets(
+      store_.get_maps().first_packets.get_elements<fastpath::FirstPacketRecord>(),
+      host_.get_host_id(), visit);
 }
 
 void FastPathDriver::poll_counters() {

@@ -44,6 +44,7 @@ class FastPathDriver {
   const std::optional<Status>& get_load_status() const { return load_status_; }
   /// Returns how long ago the flow event that the core is passing on has happened.
   Duration get_event_age() const { return event_age_; }
+  void visit_first_packets(const FirstPacketVisitor& visit) const;
   void write_metrics(MetricsWriter& metrics) const;
 
  private:

@@ -170,6 +170,20 @@ void collect_failure_metrics(const AgentCore& core, MetricsWriter& metrics) {
   }
   metrics.add_counter("blocknat_agent_probes_total", "Probes sent to borders.",
                       core.get_borders().get_probe_count());
+  metrics.add_counter("blocknat_agent_repeated_packets_total",
+                      "SYNs and DNS queries sent again after a border failed.",
+                      core.get_counters().repeated_packets);
+  std::size_t unreachable_count = 0;
+  bool is_unverified = false;
+  for (const auto& host : core.get_hosts()) {
+    unreachable_count += host->get_addresses().count_unreachable_addresses();
+    is_unverified |= host->get_addresses().is_unverified();
+  }
+  metrics.add_gauge("blocknat_agent_unreachable_addresses",
+                    "Public addresses whose probes the router does not return.", unreachable_count);
+  metrics.add_gauge("blocknat_agent_addresses_unverified",
+                    "1 if the borders or the router loop no address probes at all.",
+                    is_unverified ? 1 : 0);
   metrics.add_counter("blocknat_agent_reports_total", "Reports sent to controllers.",
                       sum_host_counters(core, &HostCounters::sent_reports));
   metrics.add_counter("blocknat_agent_controller_switches_total",

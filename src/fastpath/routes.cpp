@@ -34,6 +34,12 @@ std::vector<std::uint8_t> read_bytes(const nlattr* attribute, std::size_t offset
   return {payload + offset, payload + mnl_attr_get_payload_len(attribute)};
 }
 
+RoutingRequest make_link_request(unsigned interface_index) {
+  RoutingRequest request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
+  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  return request;
+}
+
 RoutingRequest make_route_request(const RouteQuery& query, unsigned flags = 0) {
   RoutingRequest request(
       RTM_GETROUTE, 0,
@@ -68,27 +74,11 @@ void collect_interfaces(const nlmsghdr* route, std::set<unsigned>& indexes) {
   }
 }
 
-bool is_not_ethernet(unsigned interface_index) {
-  return interface_index == 0 ||
-         !query_link(interface_index).value_or(LinkProperties()).is_ethernet;
-}
-
 }  // namespace
 
-std::optional<LinkProperties> query_link(unsigned interface_index) {
-  RoutingRequest request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
-  if (!request.execute()) {
-    return std::nullopt;
-  }
-  const nlmsghdr* link = request.get_message();
-  const nlattr* kind =
-      find_nested_attribute(find_attribute<ifinfomsg>(link, IFLA_LINKINFO), IFLA_INFO_KIND);
-  const bool is_veth = kind != nullptr && std::string_view(mnl_attr_get_str(kind)) == "veth";
-  return LinkProperties{
-      .mtu = read_number(find_attribute<ifinfomsg>(link, IFLA_MTU)),
-      .is_ethernet = get_body<ifinfomsg>(link).ifi_type == ARPHRD_ETHER,
-      .is_veth = is_veth,
-      .has_remote_peer = is_veth && find_attribute<ifinfomsg>(link, IFLA_LINK_NETNSID) != nullptr};
+bool is_ethernet(unsigned interface_index) {
+  RoutingRequest request = make_link_request(interface_index);
+  return request.execute() && get_body<ifinfomsg>(request.get_message()).ifi_type == ARPHRD_ETHER;
 }
 
 std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> address) {
@@ -103,7 +93,7 @@ std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> addre
             return true;
           },
           [&] { indexes.clear(); });
-  std::erase_if(indexes, is_not_ethernet);
+  std::erase_if(indexes, std::not_fn(is_ethernet));
   return indexes;
 }
 
@@ -148,8 +138,7 @@ const NextHop& RouteResolver::resolve_interface(unsigned interface_index) {
   if (!is_new) {
     return next_hop;
   }
-  RoutingRequest request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(interface_index)});
-  mnl_attr_put_u32(request.get_message(), IFLA_EXT_MASK, RTEXT_FILTER_SKIP_STATS);
+  RoutingRequest request = make_link_request(interface_index);
   const nlmsghdr* link = request.get_message();
   if (request.execute() && get_body<ifinfomsg>(link).ifi_type == ARPHRD_ETHER &&
       copy_mac_address(find_attribute<ifinfomsg>(link, IFLA_ADDRESS), next_hop.ethernet.source)) {
@@ -179,12 +168,6 @@ const NextHop& RouteResolver::resolve_neighbor(const Neighbor& neighbor) {
   return entry->second;
 }
 
-TunnelRoute resolve_tunnel_route(Ipv4Address source, Endpoint destination) {
-  return {.address = to_wire(destination.address),
-          .port = to_wire(destination.port),
-          .next_hop = RouteResolver().resolve_tunnel_route(source, destination.address).next_hop};
-}
-
 void store_next_hop(NextHop& stored, const NextHop& next_hop) {
   if (stored.interface_index != next_hop.interface_index || stored.ethernet != next_hop.ethernet) {
     std::atomic_ref(stored.mtu).exchange(0);
@@ -203,7 +186,6 @@ std::set<unsigned> list_route_interfaces(Ipv4Address source, Ipv4Address destina
   if (request.execute()) {
     collect_interfaces(request.get_message(), indexes);
   }
-  std::erase_if(indexes, is_not_ethernet);
   return indexes;
 }
 
@@ -227,7 +209,7 @@ RouteSummary summarize_routes() {
     const std::vector<unsigned> addressed_indexes = list_addressed_interfaces();
     summary.interface_indexes.insert(addressed_indexes.begin(), addressed_indexes.end());
   }
-  std::erase_if(summary.interface_indexes, is_not_ethernet);
+  std::erase_if(summary.interface_indexes, std::not_fn(is_ethernet));
   return summary;
 }
 

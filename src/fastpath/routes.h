@@ -23,15 +23,7 @@ inline BigEndian<std::uint16_t> to_wire(std::uint16_t port) {
   return {convert_byte_order(port)};
 }
 
-struct LinkProperties {
-  unsigned mtu = 0;
-  bool is_ethernet = false;
-  bool is_veth = false;
-  /// A veth whose peer is in another network namespace.
-  bool has_remote_peer = false;
-};
-
-std::optional<LinkProperties> query_link(unsigned interface_index);
+bool is_ethernet(unsigned interface_index);
 
 /// Returns the Ethernet interfaces that have an IPv4 address, or that have `address` if it is set.
 std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> address = std::nullopt);
@@ -80,13 +72,11 @@ class RouteResolver {
   std::map<Neighbor, NextHop> neighbors_;
 };
 
-TunnelRoute resolve_tunnel_route(Ipv4Address source, Endpoint destination);
-
 /// Updates a next hop that a program is reading. The program leaves a packet to the daemon while
 /// the MTU is 0.
 void store_next_hop(NextHop& stored, const NextHop& next_hop);
 
-/// Returns the Ethernet interfaces of all next hops of the route from `source` to `destination`.
+/// Returns the interfaces of all next hops of the route from `source` to `destination`.
 std::set<unsigned> list_route_interfaces(Ipv4Address source, Ipv4Address destination);
 
 struct RouteSummary {

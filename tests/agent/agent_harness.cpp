@@ -166,6 +166,13 @@ void AgentHarness::send_to_device(VmId vm_id, std::span<const std::uint8_t> pack
   vm_packets.emplace_back(vm_id, Bytes(packet.begin(), packet.end()));
 }
 
+void AgentHarness::send_notice(Endpoint sender, Endpoint failed_border, Duration lifetime) {
+  deliver_frames([=](Bundler& bundler) {
+    tunnel::append_control(bundler, sender,
+                           tunnel::BorderNotice{kHostId, failed_border.address, lifetime});
+  });
+}
+
 void AgentHarness::return_path_check(Endpoint border) {
   deliver_frames([&](Bundler& bundler) {
     tunnel::append_control(bundler, border, tunnel::PathCheck{kHostId, border.address});

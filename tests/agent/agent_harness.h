@@ -60,6 +60,7 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   bool send_reply(const TunneledPacket& request, Endpoint source = get_border_endpoint(1));
   void send_fenced(const TunneledPacket& request, std::uint64_t border_sequence);
   void return_path_check(Endpoint border);
+  void send_notice(Endpoint sender, Endpoint failed_border, Duration lifetime);
 
   const HostAgent& get_host() const { return *core->get_hosts().front(); }
 

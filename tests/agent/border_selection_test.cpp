@@ -32,6 +32,50 @@ TEST_F(BorderSelectionTest, LeavesSilentBorderWithin300MillisecondsAndReturns) {
   EXPECT_EQ(send_traffic(2 * ReportScheduler::kHeartbeatInterval), first_request.border);
 }
 
+TEST_F(BorderSelectionTest, AvoidsABorderUntilItsNoticeExpiresOrIsRevoked) {
+  const Endpoint border = first_request.border;
+  send_notice({Ipv4Address(10, 9, 9, 9), 6081}, border, 1s);
+  EXPECT_EQ(send_traffic(10ms), border);
+
+  send_notice(get_border_endpoint(1), border, 1s);
+  EXPECT_NE(send_traffic(10ms), border);
+  EXPECT_NE(send_traffic(980ms), border);
+  EXPECT_EQ(send_traffic(20ms), border);
+
+  send_notice(get_border_endpoint(1), border, 1s);
+  send_notice(get_border_endpoint(1), border, 0s);
+  EXPECT_EQ(send_traffic(10ms), border);
+}
+
+TEST_F(BorderSelectionTest, RepeatsOnlyAnUnansweredQueryAndOnlyTwice) {
+  const TunneledPacket unanswered = send_request(4001).value();
+  ASSERT_TRUE(send_reply(first_request));
+  advance_time(100ms);
+  tunneled_packets.clear();
+
+  send_notice(get_border_endpoint(1), first_request.border, 5s);
+  for (const auto [delay, expected_count] :
+       {std::pair{79ms, 0U}, {2ms, 1U}, {510ms, 1U}, {20ms, 2U}, {2000ms, 2U}}) {
+    advance_time(delay);
+    EXPECT_EQ(tunneled_packets.size(), expected_count);
+  }
+  for (const TunneledPacket& packet : tunneled_packets) {
+    EXPECT_EQ(packet.public_endpoint, unanswered.public_endpoint);
+    EXPECT_NE(packet.border, first_request.border);
+  }
+}
+
+TEST_F(BorderSelectionTest, FlappingBorderCausesRepeatsOnceInFiveSeconds) {
+  for (std::uint16_t step = 0; step < 60; ++step) {
+    ASSERT_TRUE(send_request(5000 + step % 8));
+    advance_time(100ms);
+    send_notice(get_border_endpoint(1), first_request.border, 500ms);
+    advance_time(900ms);
+  }
+  EXPECT_GE(core->get_counters().repeated_packets, 2U * (60 / 5));
+  EXPECT_LE(core->get_counters().repeated_packets, 2U * (60 / 5 + 5));
+}
+
 TEST_F(BorderSelectionTest, RepeatsThePathCheckOfAnySilentBorderUntilItReturns) {
   for (std::uint32_t border_id = 1; border_id <= kBorderCount; ++border_id) {
     const Endpoint border = get_border_endpoint(border_id);

@@ -132,7 +132,9 @@ TEST_F(PathMonitorTest, BorderThatHearsNobodyDeprioritizesItselfAndAccusesNobody
   for (const std::size_t count : {3, 16}) {
     start_borders(count);
     borders_[1].receive_loss = 1;
-    run_for(70ms);
+    run_for(75ms);
+    EXPECT_THAT(list_borders(BorderCondition::HostsUnreachable), IsEmpty());
+    run_for(15ms);
     EXPECT_THAT(list_borders(BorderCondition::HostsUnreachable), ElementsAre(1));
     for (int step = 0; step < 3000; ++step) {
       borders_[1].receive_loss = step < 2000 ? 1 : 0;

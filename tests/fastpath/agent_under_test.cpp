@@ -53,9 +53,10 @@ void AgentUnderTest::load_fast_path(std::uint32_t tunnel_mtu) {
                           .gateway = &gateways_[index]});
   }
   EXPECT_TRUE(fast_path->get_border_routes().set_members({kBorder.address}));
-  fast_path->get_border_routes().set_selected_borders(std::array{kBorder, kBorder});
+  fast_path->get_border_routes().set_selected_borders(
+      std::array{kBorder, kBorder, kBorder, kBorder});
   const AgentSettings& settings = get_maps().settings.get_elements<AgentSettings>().front();
-  EXPECT_TRUE(wait_until([&] { return settings.routes[1].next_hop.mtu != 0; }));
+  EXPECT_TRUE(wait_until([&] { return settings.routes[kBorderRouteCount - 1].next_hop.mtu != 0; }));
 }
 
 void AgentUnderTest::run_timers() {

@@ -80,7 +80,9 @@ bool Translator::is_flow_unanswered(LeaseId lease_id, std::span<const std::uint8
            context.key = make_key(flow::Direction::Outbound, parsed);
            const flow::Control& control = context.flow.control;
            return flow::find_flow<flow::Direction::Inbound>(context, state) &&
-                  control.state == FlowState::Opening && control.guest_epoch == state.guest_epoch;
+                  (control.state == FlowState::Opening ||
+                   (control.state == FlowState::Established && context.key.is_dns())) &&
+                  control.guest_epoch == state.guest_epoch;
          });
 }
 

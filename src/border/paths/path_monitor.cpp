@@ -15,6 +15,8 @@ constexpr Duration kUnmonitoredProbeInterval = 2s;
 constexpr std::uint64_t kSuspectProbeCount = 3;
 /// An answer shows that this border was connected only if it is this much younger than a silence.
 constexpr Duration kConfirmationDelay = 20ms;
+/// Longer than the silence that causes a notice, because a change of routes costs more.
+constexpr Duration kCutOffDelay = 80ms;
 /// Until the echoes to the hosts decide the condition.
 constexpr Duration kCutOffDuration = 500ms;
 /// A false alarm then expires soon, even if its revocation is lost.
@@ -140,7 +142,8 @@ bool PathMonitor::is_silence_confirmed(const Peer& peer) const {
 
 bool PathMonitor::is_cut_off(MonotonicTime current_time) const {
   const auto is_newly_silent = [=](const Peer& peer) {
-    return peer.is_silent && current_time < peer.first_unanswered_time + kCutOffDuration;
+    const Duration silence = current_time - peer.first_unanswered_time;
+    return peer.is_silent && silence >= kCutOffDelay && silence < kCutOffDuration;
   };
   return std::ranges::none_of(peers_, &Peer::is_answering) &&
          std::ranges::count_if(peers_, is_newly_silent) >= std::ptrdiff_t{kReferenceCount};

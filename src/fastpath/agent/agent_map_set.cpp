@@ -44,6 +44,8 @@ Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
       {"counters", &AgentMapSet::counters, define_per_cpu_value<Counters>()},
       {"program_counters", &AgentMapSet::program_counters, define_per_cpu_value<ProgramCounters>()},
       {"declined_frame", &AgentMapSet::declined_frame, define_per_cpu_value<std::uint32_t>()},
+      {"first_packets", &AgentMapSet::first_packets,
+       define_array<FirstPacketRecord>(kFirstPacketCapacity)},
       {"events", &AgentMapSet::events, {BPF_MAP_TYPE_RINGBUF, 0, 0, kEventRingSize}}};
   AgentMapSet maps;
   for (auto [name, member, definition] : rows) {

@@ -27,6 +27,7 @@ struct AgentMapSet {
   BpfMap program_counters;
   BpfMap declined_frame;
   BpfMap events;
+  BpfMap first_packets;
 };
 
 }  // namespace blocknat::fastpath

@@ -3,15 +3,11 @@
 #include <algorithm>
 
 #include "fastpath/routes.h"
-#include "protocol/tunnel_header.h"
+#include "protocol/tunnel.h"
 
 namespace blocknat::fastpath {
-namespace {
 
-constexpr Duration kRefreshInterval = 1s;
-constexpr Duration kRetryInterval = 100ms;
-
-}  // namespace
+static_assert(kMaxNoticeLifetimeMs * 1ms == tunnel::BorderNotice::kMaxLifetime);
 
 BorderRoutes::BorderRoutes(const AgentMapSet& maps, Ipv4Address underlay_address,
                            std::uint32_t tunnel_mtu,
@@ -23,6 +19,9 @@ BorderRoutes::BorderRoutes(const AgentMapSet& maps, Ipv4Address underlay_address
       attach_to_underlay_(std::move(attach_to_underlay)) {}
 
 bool BorderRoutes::set_members(const std::set<Ipv4Address>& members) {
+  if (const std::scoped_lock lock(mutex_); std::exchange(members_, members) != members) {
+    watcher_.request_call();
+  }
   const std::set<std::uint32_t> stored_keys = border_map_.list_keys<std::uint32_t>();
   for (const std::uint32_t key : stored_keys) {
     if (!members.contains(Ipv4Address(convert_byte_order(key)))) {
@@ -44,45 +43,87 @@ bool BorderRoutes::set_members(const std::set<Ipv4Address>& members) {
 void BorderRoutes::set_selected_borders(std::span<const Endpoint> selected) {
   const std::scoped_lock lock(mutex_);
   has_inherited_routes_ = false;
+  if (!selected.empty() && std::ranges::equal(selected, selected_borders_)) {
+    return;
+  }
+  const auto previous_routes = std::to_array(settings_.routes);
   for (std::size_t index = 0; index < kBorderRouteCount; ++index) {
-    if (selected.empty() ||
-        settings_.routes[index].address.raw != to_wire(selected[index].address).raw) {
-      settings_.routes[index] = {};
+    const Endpoint border = selected.empty() ? Endpoint() : selected[index];
+    const auto leads_to_border = [=](const TunnelRoute& route) {
+      return route.address.raw == to_wire(border.address).raw &&
+             route.port.raw == to_wire(border.port).raw;
+    };
+    TunnelRoute& route = settings_.routes[index];
+    if (leads_to_border(route)) {
+      continue;
+    }
+    store_next_hop(route.next_hop, {});
+    route.address = to_wire(border.address);
+    route.port = to_wire(border.port);
+    // A standby border that is now selected stays on the fast path.
+    if (const auto* known = std::ranges::find_if(previous_routes, leads_to_border);
+        known != previous_routes.end()) {
+      store_next_hop(route.next_hop, known->next_hop);
     }
   }
-  if (!std::ranges::equal(selected, selected_borders_)) {
-    selected_borders_.assign(selected.begin(), selected.end());
-    thread_.request_poll();
+  selected_borders_.assign(selected.begin(), selected.end());
+  neighbors_.clear();
+  watcher_.request_call();
+}
+
+void BorderRoutes::apply_changes(const RouteChanges& changes) {
+  std::unique_lock lock(mutex_);
+  const std::set<Ipv4Address> members = members_;
+  const std::vector<Endpoint> borders = selected_borders_;
+  bool is_stale = neighbors_.size() != borders.size();
+  for (std::size_t index = 0; index < neighbors_.size(); ++index) {
+    is_stale |= changes.affects_route(borders[index].address, neighbors_[index]);
+  }
+  lock.unlock();
+  if (is_stale) {
+    RouteResolver resolver;
+    std::vector<ResolvedRoute> routes;
+    routes.reserve(borders.size());
+    for (const Endpoint border : borders) {
+      NextHop& next_hop =
+          routes.emplace_back(resolver.resolve_tunnel_route(underlay_address_, border.address))
+              .next_hop;
+      next_hop.mtu = std::min(next_hop.mtu, tunnel_mtu_ + tunnel::kEncapsulationOverhead);
+    }
+    lock.lock();
+    if (borders == selected_borders_) {
+      neighbors_.clear();
+      for (const ResolvedRoute& route : routes) {
+        store_next_hop(settings_.routes[neighbors_.size()].next_hop, route.next_hop);
+        neighbors_.push_back(route.neighbor);
+      }
+    }
+    lock.unlock();
+  }
+  const auto is_affected = [&](Ipv4Address member) { return changes.affects_route(member, {}); };
+  if (attached_members_ != members || std::ranges::any_of(members, is_affected)) {
+    attach_to_interfaces(members);
   }
 }
 
-Duration BorderRoutes::refresh_routes() {
-  std::unique_lock lock(mutex_);
-  const std::vector<Endpoint> borders = selected_borders_;
-  lock.unlock();
-  std::vector<unsigned> interface_indexes;
+void BorderRoutes::attach_to_interfaces(const std::set<Ipv4Address>& members) {
+  std::set<unsigned> indexes;
   if (underlay_interfaces_.empty()) {
-    interface_indexes = list_addressed_interfaces(underlay_address_);
+    const std::vector<unsigned> addressed_indexes = list_addressed_interfaces(underlay_address_);
+    indexes.insert(addressed_indexes.begin(), addressed_indexes.end());
   }
-  Duration delay = kRefreshInterval;
-  std::vector<TunnelRoute> routes;
-  for (const Endpoint border : borders) {
-    NextHop& next_hop =
-        routes.emplace_back(resolve_tunnel_route(underlay_address_, border)).next_hop;
-    next_hop.mtu = std::min(next_hop.mtu, tunnel_mtu_ + tunnel::kEncapsulationOverhead);
-    interface_indexes.push_back(next_hop.interface_index);
-    delay = next_hop.interface_index == 0 ? kRetryInterval : delay;
+  // Replies arrive on any member of a multipath route, whichever this host sends on.
+  for (const Ipv4Address member : members) {
+    indexes.merge(list_route_interfaces(underlay_address_, member));
   }
-  for (const unsigned index : interface_indexes) {
-    if (index != 0 && underlay_interfaces_.insert(index).second) {
-      attach_to_underlay_(index);
-    }
+  std::erase_if(indexes, [this](unsigned index) {
+    return underlay_interfaces_.contains(index) || !is_ethernet(index);
+  });
+  for (const unsigned index : indexes) {
+    underlay_interfaces_.insert(index);
+    attach_to_underlay_(index);
   }
-  lock.lock();
-  if (borders == selected_borders_) {
-    std::ranges::copy(routes, settings_.routes);
-  }
-  return delay;
+  attached_members_ = members;
 }
 
 }  // namespace blocknat::fastpath

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <mutex>
 #include <set>
 
 #include "base/address.h"
 #include "fastpath/agent/agent_map_set.h"
-#include "fastpath/polling_thread.h"
+#include "fastpath/route_watcher.h"
 
 namespace blocknat::fastpath {
 
@@ -24,20 +25,26 @@ class BorderRoutes {
   bool has_inherited_routes() const { return has_inherited_routes_; }
 
  private:
-  /// Runs on `thread_`, because netlink requests can wait for the kernel's RTNL lock.
-  Duration refresh_routes();
+  /// These run on the watcher's thread, because netlink requests can wait for the RTNL lock.
+  void apply_changes(const RouteChanges& changes);
+  void attach_to_interfaces(const std::set<Ipv4Address>& members);
 
   const BpfMap& border_map_;
   AgentSettings& settings_;
   Ipv4Address underlay_address_;
   std::uint32_t tunnel_mtu_;
   std::function<void(unsigned)> attach_to_underlay_;
-  bool has_inherited_routes_ = settings_.routes[0].next_hop.interface_index != 0;
+  bool has_inherited_routes_ = settings_.routes[0].next_hop.mtu != 0;
   std::set<unsigned> underlay_interfaces_;
-  /// Guards `selected_borders_` and the writes to the routes.
+  /// The members whose routes `underlay_interfaces_` covers.
+  std::optional<std::set<Ipv4Address>> attached_members_;
+  /// Guards the next three members and the writes to the routes.
   std::mutex mutex_;
+  std::set<Ipv4Address> members_;
   std::vector<Endpoint> selected_borders_;
-  PollingThread thread_{[this] { return refresh_routes(); }};
+  /// Those of `selected_borders_`, or empty until they have been looked up.
+  std::vector<Neighbor> neighbors_;
+  RouteWatcher watcher_{std::bind_front(&BorderRoutes::apply_changes, this)};
 };
 
 }  // namespace blocknat::fastpath

@@ -3,6 +3,7 @@
 // Layout of the agent program's maps, apart from the flow tables. They outlive the daemon, and the
 // programs of the next release use them too. Freestanding: shared by the program and the daemon.
 
+#include "agent/first_packet.h"
 #include "agent/flow/layout.h"
 #include "fastpath/bpf/common_maps.h"
 
@@ -14,7 +15,11 @@ inline constexpr uint32_t kMapLayoutVersion = 1;
 inline constexpr uint32_t kMaxVmCount = 4096;
 inline constexpr uint32_t kMaxLeaseCount = 1U << 16U;
 inline constexpr uint32_t kMaxBorderCount = 1024;
-inline constexpr uint32_t kBorderRouteCount = 2;
+/// Two selected borders, and two that replace them without the daemon.
+inline constexpr uint32_t kBorderRouteCount = 4;
+inline constexpr uint64_t kMaxNoticeLifetimeMs = 5000;
+/// At 20,000 connections a second, the last 200 ms.
+inline constexpr uint32_t kFirstPacketCapacity = 4096;
 
 constexpr uint8_t get_border_cache_index(BigEndian<uint32_t> address) {
   return address.raw * 0x9e3779b1U >> 24U;
@@ -33,6 +38,22 @@ struct AgentSettings {
   uint64_t daemon_deadline_ns;
   /// The part of ProgramCounters::lost_flow_events that a daemon has passed to the flow log.
   uint64_t reported_lost_flow_events;
+  /// Until when a tunnel::BorderNotice applies, indexed like `border_cache`. Two borders with one
+  /// index are avoided together.
+  uint64_t notice_end_ns[256];
+  /// Selects the next FirstPacketRecord.
+  alignas(64) uint64_t first_packet_count;
+};
+
+/// A translated packet that the daemon may send again if a border fails.
+struct FirstPacketRecord {
+  /// Odd while a program writes the record.
+  uint32_t version;
+  /// 0 if the record is unused.
+  uint32_t size;
+  uint64_t time_ns;
+  uint64_t lease_id;
+  uint8_t packet[agent::kMaxFirstPacketSize];
 };
 
 /// How a packet is handed to a VM's interface.

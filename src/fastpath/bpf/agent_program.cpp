@@ -1,6 +1,7 @@
 // The agent's tc programs. They open, track and translate the flows of TCP and UDP in the VMs'
 // tables, also while no daemon runs. Every other packet goes to the daemon unchanged.
 
+#include "fastpath/bpf/border_failover.h"
 #include "fastpath/bpf/bridge_port.h"
 #include "fastpath/bpf/guest_checksum.h"
 #include "fastpath/bpf/packet_rewrite.h"
@@ -189,7 +190,7 @@ int start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& st
 
 /// Handles an IPv4 frame from the port's guest to its gateway. No check that can leave the packet
 /// to the daemon follows a change of its flow.
-int handle_vm_packet(__sk_buff& buffer, const AgentSettings& settings, const VmPort& port,
+int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
                      PacketState& state) {
   flow::Context& context = state.context;
   const PacketHeaders* packet =
@@ -206,8 +207,8 @@ int handle_vm_packet(__sk_buff& buffer, const AgentSettings& settings, const VmP
       (context.key.local_address != vm->address && owns_source_address(&context) == 0)) {
     return pass_to_daemon(SlowPathReason::UnknownSender);
   }
-  const TunnelRoute& route = settings.routes[make_opaque(flow_hash >> 15U) % kBorderRouteCount];
-  if (route.next_hop.interface_index == 0) {
+  const TunnelRoute& route = select_border_route(settings, flow_hash, context.time_ns);
+  if (route.next_hop.mtu == 0) {
     return pass_to_daemon(SlowPathReason::NoRoute);
   }
   if (get_wire_size(buffer, state) + sizeof(TunnelHeaders) > route.next_hop.mtu ||
@@ -236,12 +237,17 @@ int handle_vm_packet(__sk_buff& buffer, const AgentSettings& settings, const VmP
                    tunnel::make_data_header(settings.host_id, context.flow.lease_id))) {
     return drop_packet();
   }
+  if (agent::is_repeatable_packet(context.key.protocol, state.length, context.key.remote_port,
+                                  context.segment.flags, state.tcp_header_length)) {
+    record_first_packet(buffer, settings, kInnerPacketOffset, state.length, context.flow.lease_id,
+                        context.time_ns);
+  }
   count_forwarded_packet<Direction::Outbound>(buffer, state, *vm);
   return send_to_next_hop(buffer, route.next_hop);
 }
 
 int handle_vm_frame(__sk_buff& buffer, const VmPort& port, PacketState& state) {
-  const AgentSettings* settings = find_element(settings_map, 0);
+  AgentSettings* settings = find_element(settings_map, 0);
   if (settings == nullptr) {
     return kContinue;
   }
@@ -342,7 +348,7 @@ BLOCKNAT_TC_PROGRAM int forward_outbound(__sk_buff* context) {
 /// Runs on the packets that arrive from the underlay.
 BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
   __sk_buff& buffer = *context;
-  const AgentSettings* settings = find_element(settings_map, 0);
+  AgentSettings* settings = find_element(settings_map, 0);
   if (settings == nullptr ||
       !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
     return kContinue;
@@ -351,6 +357,10 @@ BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
       find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
   PacketState* state = outer != nullptr ? find_element(packet_state, 0) : nullptr;
   if (state == nullptr) {
+    const ControlDatagram* notice = find_border_notice(buffer, *settings);
+    if (notice != nullptr && is_border(*settings, notice->ip.source)) {
+      apply_border_notice(*settings, notice->control, read_clock());
+    }
     return kContinue;
   }
   state->context.lease_id = outer->data.get_lease_id();

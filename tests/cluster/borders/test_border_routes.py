@@ -33,6 +33,17 @@ def add_underlay_link(cluster, node_name, device):
     run_commands(cluster, node_name, f"link set {device} up\n")
 
 
+def add_unnumbered_routes(cluster, prefix_by_namespace):
+    """Routes each of two namespaces' prefix to the other one, over the links `left` and `right`."""
+    for number, namespace in enumerate(prefix_by_namespace, 1):
+        for name in ["left", "right"]:
+            cluster.run_in(namespace, "sysctl", f"net.ipv6.conf.{name}.disable_ipv6=0")
+            run_commands(cluster, namespace, f"link set {name} up\naddress add fe80::{number}/64 dev {name} nodad\n")
+    for gateway, (namespace, prefix) in zip(["fe80::2", "fe80::1"], prefix_by_namespace.items()):
+        run_commands(cluster, namespace, f"route replace {prefix} nexthop via inet6 {gateway} dev left "
+                                         f"nexthop via inet6 {gateway} dev right\n")
+
+
 def assert_forwarded_in_kernel(cluster, node_name, metric_name, streams):
     def has_no_user_space_packets():
         initial_count = cluster.get_metric(node_name, metric_name)
@@ -65,12 +76,8 @@ def test_unnumbered_multipath_uplinks_stay_on_the_fast_path(single_border):
     process_id = cluster.get_nodes()["border-0"]["pid"]
     for name in ["left", "right"]:
         run_commands(cluster, "router", f"link add {name} type veth peer name {name} netns {process_id}\n")
-        for namespace, address in [("router", "fe80::1"), ("border-0", "fe80::2")]:
-            cluster.run_in(namespace, "sysctl", f"net.ipv6.conf.{name}.disable_ipv6=0")
-            run_commands(cluster, namespace, f"link set {name} up\naddress add {address}/64 dev {name} nodad\n")
-    hops = "nexthop via inet6 fe80::{0} dev left nexthop via inet6 fe80::{0} dev right\n"
-    run_commands(cluster, "border-0", "route add 203.0.113.0/24 dev nat0\nroute replace 0.0.0.0/0 " + hops.format(1))
-    run_commands(cluster, "router", "route add 203.0.113.0/24 " + hops.format(2))
+    run_commands(cluster, "border-0", "route add 203.0.113.0/24 dev nat0\n")
+    add_unnumbered_routes(cluster, {"router": "203.0.113.0/24", "border-0": "0.0.0.0/0"})
 
     with DatagramStreams(cluster) as streams:
         assert_forwarded_in_kernel(cluster, "border-0", "blocknat_border_packets_total", streams)
@@ -80,6 +87,27 @@ def test_unnumbered_multipath_uplinks_stay_on_the_fast_path(single_border):
 
     for namespace in ["border-0", "router"]:
         assert min(count_sent_packets(cluster, namespace, name) for name in ["left", "right"]) > 50
+
+
+def test_agent_with_unnumbered_multipath_links_stays_on_the_fast_path(single_border):
+    cluster = single_border
+    nodes = cluster.get_nodes()
+    for name in ["left", "right"]:
+        run_commands(cluster, "host-0", f"link add {name} mtu 9000 type veth peer name {name} mtu 9000 "
+                                        f"netns {nodes['border-0']['pid']}\n")
+    add_unnumbered_routes(cluster, {"host-0": nodes["border-0"]["address"], "border-0": nodes["host-0"]["address"]})
+
+    with DatagramStreams(cluster, vm_names=["vm-0"]) as streams:
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="outbound"))
+        for device in ["left", "right"]:
+            run_commands(cluster, "border-0", f"route replace {nodes['host-0']['address']} via inet6 fe80::1 "
+                                              f"dev {device}\n")
+            assert_forwarded_in_kernel(cluster, "host-0", "blocknat_fast_path_slow_packets_total", streams)
+            initial_count = cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="inbound")
+            streams.wait_for_complete_rounds()
+            assert cluster.get_metric("host-0", "blocknat_fast_path_packets_total",
+                                      direction="inbound") >= initial_count + 10 * len(streams.clients)
+            assert count_sent_packets(cluster, "border-0", device) >= 10 * len(streams.clients)
 
 
 def test_every_packet_for_a_paused_daemon_is_counted(single_border):
