@@ -24,7 +24,7 @@ traffic:
     exchange_interval: 1s
     late_reply: {fraction: 0.02, after: 1s}
   - {name: dns, tenants: shop, protocol: udp, rate: 200, source_skew: 1.0, destinations: {count: 100}}
-  - {name: surge, tenants: batch, protocol: tcp, rate: 500, destinations: {count: 1}, start: 3s, stop: 20s}
+  - {name: surge, tenants: batch, protocol: tcp, rate: 500, destinations: {count: 1}, lifetime: {median: 1m}, start: 3s, stop: 20s}
 unsolicited: {rate: 200}
 faults:
   - {at: 1s, action: kill, target: controller, count: all, for: 20s}
