@@ -43,6 +43,9 @@ skipped. The quorums are therefore as small as the fence allows: a third plus on
 Crashes of borders and controllers, in any number, never stop it. About two thirds of the witnesses must be
 down at the same time.
 
+At first a reporting border's silence of 1.5 s also restarted the wait, and one stall of a busy test machine
+made a reclamation take 62 s instead of 40. Only a new boot ID matters for safety.
+
 ## One disk
 
 Requiring two disks would have kept the witnesses out of every fence that has all borders. But a region's
@@ -61,11 +64,11 @@ Wrong guess: that the witnesses would have to promise epochs, and forget them on
 commit after their acknowledgement is enough (`WEAK_REDUCE_WITHOUT_CONFIRMATION`), since a cold start asks
 them only after it has stopped a majority of the members.
 
-## Room for direct egress
+## Direct egress
 
 A host that bypasses the borders needs a permit from one that forwards. After the second round no such border
-lacks the fence, so one more wait of that permit's length is enough (`DIRECT_EGRESS`, and
-`WEAK_NO_EGRESS_WAIT` without it). The host's permit then need not be limited by its issuer's.
+lacks the fence or grants a permit to a host that lacks it, so one more wait of that permit's length is enough (`DIRECT_EGRESS`, and
+six `WEAK_EGRESS_*` counterexamples). The host's permit then need not be limited by its issuer's.
 
 ## Model size
 

@@ -14,8 +14,9 @@
  * markers only increase, so a quorum is read in one step, at the time of the request. Any step may
  * be delayed without bound, which covers pauses, partitions and lost messages.
  *
- * DIRECT_EGRESS adds a rule that is not built: host A may bypass the borders under a permit from one
- * that lacks the fence. The leader waits that permit out after the second round.
+ * With DIRECT_EGRESS, host A may learn of the fence, and bypasses the borders under an egress permit.
+ * It must then have no flow of the fenced lease after REGRANTED. An egress permit is early if it was
+ * requested before the second round ended, and the leader waits for those to expire.
  *
  * Each WEAK_* macro removes one rule. tests/models/test_border_permits.py lists the configurations.
  */
@@ -95,8 +96,16 @@ byte early_permits;
 byte marker[HOSTS] = GRANTED;
 byte contacts = ALL_HOSTS;  /* Witnesses that have recently heard a forwarding border. */
 byte early_contacts;
-bool has_egress_permit;
-bool is_egress_permit_early;
+
+/* Host A's direct egress. */
+#define NONE 0
+#define EARLY 1
+#define LATE 2
+byte holder_revision = GRANTED;
+bool has_fenced_flows = true;
+byte egress_answer;   /* A permit in transit. */
+byte egress_permit;
+byte reloaded;        /* Borders that forgot the fence's revision when they loaded a snapshot. */
 
 byte old_disks_left = OLD_DISKS;
 
@@ -133,6 +142,22 @@ byte old_disks_left = OLD_DISKS;
 #define IS_CONTACT(index) IS_FORWARDING(index)
 #endif
 
+#ifdef WEAK_EGRESS_WITHOUT_FORWARDING
+#define CAN_GRANT_EGRESS(index) HAS(caught_up, index)
+#else
+#define CAN_GRANT_EGRESS(index) IS_FORWARDING(index)
+#endif
+#ifdef WEAK_EGRESS_BEFORE_FLOWS_END
+#define REQUEST_REVISION holder_revision
+#else
+#define REQUEST_REVISION (has_fenced_flows -> GRANTED : holder_revision)
+#endif
+#ifdef WEAK_EGRESS_WITHOUT_REVISION
+#define REQUIRED_REVISION(index) GRANTED
+#else
+#define REQUIRED_REVISION(index) (applied[index] == FENCED && !HAS(reloaded, index) -> FENCED : GRANTED)
+#endif
+
 #define self _pid
 #define OTHER(offset) ((self + offset) % BORDERS)
 #define COUNT_PEERS(PREDICATE) ((BORDERS > 1 && PREDICATE(OTHER(1))) + (BORDERS > 2 && PREDICATE(OTHER(2))))
@@ -158,6 +183,9 @@ inline restart_border(index) {
   CLEAR_BIT(permits, index);
   CLEAR_BIT(early_permits, index);
   applied[index] = disk[index];
+#ifdef WEAK_EGRESS_IGNORE_SNAPSHOT
+  reloaded = reloaded | BIT(index);
+#endif
 #ifndef WEAK_IGNORE_BOOT_ID
   has_rebooted = has_rebooted || HAS(reported, index);
 #endif
@@ -190,8 +218,7 @@ end:
   :: d_step { IS_ATTESTED(contacts) -> renew_permit() }
   :: d_step { HAS(caught_up, self) && COUNT_PEERS(PEER_ATTESTS) >= PEER_QUORUM -> renew_permit() }
 #ifdef DIRECT_EGRESS
-  :: d_step { IS_FORWARDING(self) && applied[self] < FENCED ->
-       has_egress_permit = true; is_egress_permit_early = false }
+  :: d_step { CAN_GRANT_EGRESS(self) && REQUEST_REVISION >= REQUIRED_REVISION(self) -> egress_answer = LATE }
 #endif
 #ifdef WEAK_PERMIT_FROM_ANSWER
   /* The answer to an early request arrives during the wait. */
@@ -217,6 +244,11 @@ active proctype hosts() {
 end:
   do
   RESTART_AGENT(0) RESTART_AGENT(1) RESTART_AGENT(2)
+#ifdef DIRECT_EGRESS
+  :: d_step { head >= FENCED -> holder_revision = FENCED }
+  :: d_step { holder_revision == FENCED -> has_fenced_flows = false }
+  :: d_step { egress_answer != NONE -> egress_permit = MAX(egress_permit, egress_answer); egress_answer = NONE }
+#endif
   od
 }
 
@@ -269,9 +301,16 @@ end:
        index = 0;
        start_second_round() }
 
-#if defined(DIRECT_EGRESS) && !defined(WEAK_NO_EGRESS_WAIT)
-  :: d_step { phase == CONFIRMING && awaited == 0 -> phase = DRAINING; is_egress_permit_early = true }
-  :: d_step { phase == DRAINING -> has_egress_permit = !is_egress_permit_early; head++; end_rounds() }
+#if defined(DIRECT_EGRESS) && !defined(WEAK_EGRESS_WITHOUT_WAIT)
+  :: d_step { phase == CONFIRMING && awaited == 0 -> phase = DRAINING;
+#ifndef WEAK_EGRESS_FROM_ANSWER
+       egress_answer = (egress_answer == NONE -> NONE : EARLY);
+#endif
+       egress_permit = (egress_permit == NONE -> NONE : EARLY) }
+  :: d_step { phase == DRAINING ->
+       egress_answer = (egress_answer == LATE -> LATE : NONE);
+       egress_permit = (egress_permit == LATE -> LATE : NONE);
+       head++; end_rounds() }
 #else
   :: d_step { phase == CONFIRMING && awaited == 0 -> head++; end_rounds() }
 #endif
@@ -284,6 +323,7 @@ end:
 
 active proctype monitor() {
 end:
-  atomic { head == REGRANTED && (IS_STALE(0) || IS_STALE(1) || IS_STALE(2) || has_egress_permit) ->
+  atomic { head == REGRANTED && (IS_STALE(0) || IS_STALE(1) || IS_STALE(2) ||
+                                 egress_permit != NONE && has_fenced_flows) ->
            assert(head != REGRANTED) }
 }

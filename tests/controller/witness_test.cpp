@@ -54,6 +54,16 @@ TEST_F(WitnessTest, FenceSkipsASilentBorderOnlyAfterItsPermit) {
   EXPECT_TRUE(is_fence_complete_after(2s));
 }
 
+TEST_F(WitnessTest, ShortSilenceOfAnotherBorderDoesNotProlongTheWait) {
+  borders[0].is_connected = false;
+  restart_agent(0, /*proves_predecessor_dead=*/false);
+  run_for(kPermitWait / 2);
+  borders[1].is_connected = false;
+  run_for(3s);
+  borders[1].is_connected = true;
+  EXPECT_TRUE(is_fence_complete_after(kPermitWait / 2));
+}
+
 TEST_F(WitnessTest, BorderRestartDuringTheWaitStartsItAgain) {
   borders[0].is_connected = false;
   restart_agent(0, /*proves_predecessor_dead=*/false);

@@ -14,6 +14,8 @@ constexpr Duration kRoundTimeout = 3s;
 constexpr Duration kFenceRetryDelay = 10s;
 /// When a partition heals, its borders reconnect one by one within this time.
 constexpr Duration kReconnectDelay = 2s;
+/// A border that is silent for longer is unlikely to answer the second round.
+constexpr Duration kMaxSilenceInWait = 10s;
 constexpr Duration kAlertDelay = 5s;
 
 std::vector<std::string> list_names(const std::vector<const proto::Border*>& borders) {
@@ -116,7 +118,12 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
 
 bool FenceBarrier::advance_permit_wait(MonotonicTime current_time) {
   std::optional<PermitWait>& wait = rounds_->permit_wait;
-  if (wait && !std::ranges::includes(rounds_->boot_ids, wait->boot_ids)) {
+  const auto has_ended = [&](const auto& entry) {
+    const BorderRecord* border = view_.borders.find_record(entry.first);
+    return border == nullptr || border->report.boot_id() != entry.second ||
+           current_time - border->report_time > kMaxSilenceInWait;
+  };
+  if (wait && std::ranges::any_of(wait->boot_ids, has_ended)) {
     wait.reset();
   }
   const bool can_skip_borders =
