@@ -873,6 +873,7 @@ components:
         kind: {const: settings}
         generation: {type: integer}
         host_timeout: {$ref: '#/components/schemas/Duration', default: 30s}
+        egress: {enum: [tunnel, direct], default: tunnel}
     Border:
       type: object
       additionalProperties: false

@@ -61,6 +61,12 @@ class AgentDaemon final : private AgentEnvironment {
   void save_checkpoint(HostIndex host_index, const proto::HandoverHost& checkpoint) override;
   void save_declaration(HostIndex host_index, const proto::HostConfig& config) override;
   std::size_t discard_queued_packets() override;
+  Duration query_boot_time(MonotonicTime /*current_time*/) const override {
+    return EgressDriver::read_boot_clock();
+  }
+  std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) override {
+    return fast_path_driver_ ? fast_path_driver_->send_direct_probe(probe, source) : 0;
+  }
   void visit_kernel_first_packets(const FirstPacketVisitor& visit) const override {
     if (fast_path_driver_) {
       fast_path_driver_->visit_first_packets(visit);

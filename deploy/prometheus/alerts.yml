@@ -51,6 +51,13 @@ groups:
         annotations:
           summary: A VM of gateway {{ $labels.gateway }} keeps reaching its {{ $labels.reason }}.
 
+      - alert: BlocknatDirectEgressRejected
+        expr: blocknat_agent_rejected_egress_addresses > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.instance }} sends through the borders although egress is direct.
+
       - alert: BlocknatHostRefusingConnections
         expr: >-
           rate(blocknat_agent_refusals_total{

@@ -1,5 +1,6 @@
 #include "sim/deterministic/host_node.h"
 
+#include "border/forwarding/looped_probe.h"
 #include "sim/deterministic/world.h"
 
 namespace blocknat::deterministic {
@@ -37,6 +38,48 @@ void HostNode::receive_datagram(const Datagram& datagram) {
     record_stream_arrivals(datagram);
   }
   core_->handle_tunnel_datagrams({&datagram, 1}, get_time());
+}
+
+void HostNode::send_datagrams(std::span<const Datagram> datagrams) {
+  for (const Datagram& datagram : datagrams) {
+    Bytes tunneled;
+    tunnel::FrameReader reader(datagram.bytes);
+    for (tunnel::Frame frame; reader.read_frame(frame);) {
+      if (!send_directly(frame)) {
+        tunneled.insert(tunneled.end(), frame.get_bytes().begin(), frame.get_bytes().end());
+      }
+    }
+    if (!tunneled.empty()) {
+      Node::send_datagrams(std::array{Datagram{datagram.peer, tunneled}});
+    }
+  }
+}
+
+bool HostNode::send_directly(const tunnel::Frame& frame) {
+  const std::optional<TaggedPacket> packet = frame.get_kind() == tunnel::FrameKind::Data
+                                                 ? decode_packet(frame.get_packet())
+                                                 : std::nullopt;
+  if (!packet || packet->flow_id == 0 ||
+      get_time().time_since_epoch() >= get_agent().get_egress().get_permit_deadline() ||
+      !get_agent().get_egress().get_accepted_addresses().contains(packet->source.address)) {
+    return false;
+  }
+  World& world = get_world();
+  world.count_event("packets sent past the borders");
+  world.lease_checker.check_outbound_packet(frame.get_packet());
+  world.network.send_packet(*this, world.internet, [&world, bytes = encode_packet(*packet)] {
+    world.internet.receive_packet(bytes);
+  });
+  return true;
+}
+
+std::size_t HostNode::send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) {
+  World& world = get_world();
+  world.network.send_packet(*this, world.internet,
+                            [&world, bytes = border::build_looped_probe(probe, source)] {
+                              world.internet.receive_packet(bytes);
+                            });
+  return 1;
 }
 
 void HostNode::receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet) {

@@ -19,6 +19,8 @@ class HostNode final : public Node, agent::AgentEnvironment {
 
   void receive_update(const proto::AgentUpdate& update);
   void receive_datagram(const Datagram& datagram) override;
+  /// Takes the VMs' packets out of the tunnel whenever the kernel program would.
+  void send_datagrams(std::span<const Datagram> datagrams) override;
   /// Ignores a packet on an interface that the agent has not attached.
   void receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet);
   /// Replaces the core without a pause, as a reload does.
@@ -45,10 +47,13 @@ class HostNode final : public Node, agent::AgentEnvironment {
   }
   void detach_device(VmId vm_id) override { interfaces_.erase(vm_id); }
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override;
+  std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) override;
   void log_event(std::string_view message) override;
 
   void create_core();
   void record_stream_arrivals(const Datagram& datagram);
+  /// Returns false if the frame must use the tunnel.
+  bool send_directly(const tunnel::Frame& frame);
   void open_session();
   void close_session();
 

@@ -1,5 +1,6 @@
 #include "sim/deterministic/internet.h"
 
+#include "border/forwarding/looped_probe.h"
 #include "sim/deterministic/world.h"
 
 namespace blocknat::deterministic {
@@ -17,6 +18,12 @@ Duration get_reuse_time(const TaggedPacket& request) {
 }  // namespace
 
 void Internet::receive_packet(std::span<const std::uint8_t> bytes) {
+  if (border::is_looped_probe(bytes)) {
+    const auto& probe = view_header<border::LoopedProbe>(bytes.data());
+    route_bytes({Ipv4Address(probe.ip.destination.get()), probe.udp.source_port.get()},
+                {bytes.begin(), bytes.end()});
+    return;
+  }
   const std::optional<TaggedPacket> request = decode_packet(bytes);
   if (!request || request->source.address == kPrivateAddress) {
     get_world().report_violation(
@@ -93,14 +100,18 @@ void Internet::send_replies(const TaggedPacket& request) {
 }
 
 void Internet::route_packet(const TaggedPacket& packet) {
+  route_bytes(packet.destination, encode_packet(packet));
+}
+
+void Internet::route_bytes(Endpoint flow_key, Bytes packet) {
   const auto get_rank = [&](const BorderNode& candidate) {
     return std::pair(candidate.get_announced_state(),
-                     combine_hashes(hash_value(packet.destination), candidate.get_index()));
+                     combine_hashes(hash_value(flow_key), candidate.get_index()));
   };
   BorderNode& border = *std::ranges::max_element(get_world().borders, {}, get_rank);
-  get_world().network.send_packet(
-      *this, border,
-      [&border, bytes = encode_packet(packet)]() mutable { border.receive_uplink_packet(bytes); });
+  get_world().network.send_packet(*this, border, [&border, bytes = std::move(packet)]() mutable {
+    border.receive_uplink_packet(bytes);
+  });
 }
 
 }  // namespace blocknat::deterministic

@@ -17,6 +17,8 @@ class Internet final : public Node {
   void check_block_idle(Endpoint first_endpoint, std::uint32_t port_count, Duration probation);
 
  private:
+  /// `flow_key` selects one of the borders that announce the best route.
+  void route_bytes(Endpoint flow_key, Bytes packet);
   void check_binding(const TaggedPacket& request);
   void send_replies(const TaggedPacket& request);
 

@@ -14,6 +14,7 @@ constexpr std::uint32_t kLargeBlockSize = 1024;
 
 void Region::declare_resources() {
   manifest_.set_prune(true);
+  is_egress_direct_ = world_.random.draw_bool(0.4);
   for (const Node& host : world_.hosts) {
     declare_node(*manifest_.add_hosts(), host.get_name(), host.get_underlay());
   }
@@ -56,6 +57,7 @@ void Region::exchange_addresses() {
 }
 
 void Region::change_floor() {
+  is_egress_direct_ ^= world_.random.draw_bool(0.1);
   draw_floor(world_.draw_element(*manifest_.mutable_gateways()));
   record_change();
 }
@@ -94,6 +96,7 @@ void Region::submit_manifest() {
     // is still in flight then cannot undo a newer one.
     proto::ApplyRequest request = manifest_;
     request.mutable_settings()->set_host_timeout_ms(to_milliseconds(kHostTimeout) + version_);
+    request.mutable_settings()->set_direct_egress(is_egress_direct_);
     request.mutable_settings()->set_generation(
         controller.get_core().get_state().get_resources().get_settings().generation());
     controller.get_core().submit_apply(

@@ -32,6 +32,7 @@ class Region {
   void draw_floor(proto::Gateway& gateway);
 
   World& world_;
+  bool is_egress_direct_ = false;
   proto::ApplyRequest manifest_;
   std::uint64_t version_ = 0;
   std::uint64_t applied_version_ = 0;

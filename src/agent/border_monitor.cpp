@@ -93,6 +93,13 @@ bool BorderMonitor::can_probe_addresses() const {
          });
 }
 
+void BorderMonitor::request_egress_permit(const tunnel::EgressRequest& request) {
+  const BorderSelection& selection = selector_.get_selection();
+  for (std::size_t index = 0; index < kSelectedBorderCount && !selection.is_empty; ++index) {
+    tunnel::append_control(tunnel_, selection.endpoints[index], request);
+  }
+}
+
 void BorderMonitor::send_address_probe(const tunnel::AddressProbe& probe) {
   const BorderSelection& selection = selector_.get_selection();
   for (std::size_t step = 0; step < kSelectedBorderCount && !selection.is_empty; ++step) {

@@ -54,6 +54,8 @@ class BorderMonitor {
   bool can_probe_addresses() const;
   /// Does nothing until a selected border has answered that it loops them.
   void send_address_probe(const tunnel::AddressProbe& probe);
+  /// Asks both selected borders.
+  void request_egress_permit(const tunnel::EgressRequest& request);
 
   /// Probes the borders of a host that has traffic, if they are due. `sender` identifies the host.
   void probe_selected(const tunnel::Probe& sender, MonotonicTime current_time);

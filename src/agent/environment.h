@@ -11,6 +11,7 @@
 #include "protocol/control.pb.h"
 #include "protocol/diagnostics.pb.h"
 #include "protocol/handover.pb.h"
+#include "protocol/tunnel.h"
 
 namespace blocknat::agent {
 
@@ -40,6 +41,15 @@ class AgentEnvironment {
   /// Returns a count that changes whenever the tunnel socket loses received datagrams to overload.
   virtual std::uint64_t query_tunnel_loss_count() const { return 0; }
 
+  /// Returns the time on a clock that also counts suspend.
+  virtual Duration query_boot_time(MonotonicTime current_time) const {
+    return current_time.time_since_epoch();
+  }
+  /// See DirectEgress::ProbeSender.
+  virtual std::size_t send_direct_probe(const tunnel::AddressProbe& /*probe*/,
+                                        Ipv4Address /*source*/) {
+    return 0;
+  }
   /// Visits the first packets that kernel programs have recently sent.
   virtual void visit_kernel_first_packets(const FirstPacketVisitor& /*visit*/) const {}
 

@@ -33,7 +33,8 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       leases_(translator_),
       demands_(translator_),
       scheduler_(combine_hashes(options.seed, 3), current_time),
-      addresses_(combine_hashes(options.seed, 7)) {
+      addresses_(combine_hashes(options.seed, 7)),
+      egress_(combine_hashes(options.seed, 8)) {
   session_.handle_close(current_time);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
 }
@@ -352,6 +353,26 @@ void HostAgent::start_heartbeat(MonotonicTime current_time) {
   const bool has_live_flows = counters.live_flow_count + counters.held_tuple_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
   probe_addresses(counters.inbound_packets, current_time);
+  maintain_direct_egress(current_time);
+}
+
+void HostAgent::maintain_direct_egress(MonotonicTime current_time) {
+  AgentEnvironment& environment = services_.environment;
+  const bool is_direct = is_registered() && view_.get_config().settings().direct_egress() &&
+                         has_feature(view_.get_enabled_features(), Feature::DirectEgress);
+  if (is_direct && !translator_.is_ending_flows()) {
+    services_.borders.request_egress_permit(egress_.make_request(
+        probe_.host_id, probe_.revision, environment.query_boot_time(current_time)));
+  }
+  const std::size_t old_rejected_count = egress_.count_rejected_addresses();
+  egress_.probe_addresses(
+      probe_.host_id, is_direct ? translator_.list_public_addresses() : std::vector<Ipv4Address>(),
+      std::bind_front(&AgentEnvironment::send_direct_probe, &environment), current_time);
+  if (const std::size_t count = egress_.count_rejected_addresses(); count != old_rejected_count) {
+    environment.log_event(fmt::format(
+        "host={} uses the tunnel for {} public addresses whose direct probes do not return", name_,
+        count));
+  }
 }
 
 void HostAgent::probe_addresses(std::uint64_t reply_count, MonotonicTime current_time) {
@@ -376,6 +397,7 @@ void HostAgent::probe_addresses(std::uint64_t reply_count, MonotonicTime current
 
 void HostAgent::handle_address_probe(const tunnel::AddressProbe& probe,
                                      MonotonicTime current_time) {
+  egress_.handle_probe_answer(probe);
   if (addresses_.handle_answer(probe)) {
     translator_.set_address_reachable(probe.public_address, /*is_reachable=*/true, current_time);
   }

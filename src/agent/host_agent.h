@@ -6,6 +6,7 @@
 #include "agent/address_monitor.h"
 #include "agent/border_monitor.h"
 #include "agent/demand_reporter.h"
+#include "agent/direct_egress.h"
 #include "agent/lease_reconciler.h"
 #include "agent/nat/heap_table_store.h"
 #include "agent/registration.h"
@@ -60,6 +61,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void handle_session_close(MonotonicTime current_time);
   void handle_update(const proto::AgentUpdate& update, MonotonicTime current_time);
   void handle_fenced(Ipv4Address source, const tunnel::Fenced& fenced, MonotonicTime current_time);
+  void handle_egress_permit(const tunnel::EgressPermit& permit) { egress_.handle_permit(permit); }
   void handle_address_probe(const tunnel::AddressProbe& probe, MonotonicTime current_time);
   void handle_witness_query(Ipv4Address source, const tunnel::WitnessQuery& query,
                             MonotonicTime current_time);
@@ -104,6 +106,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const VmReconciler& get_vms() const { return vms_; }
   const LeaseReconciler& get_leases() const { return leases_; }
   const DemandReporter& get_demands() const { return demands_; }
+  const DirectEgress& get_egress() const { return egress_; }
   const AddressMonitor& get_addresses() const { return addresses_; }
   const HostCounters& get_counters() const { return counters_; }
   const SharedServices& get_services() const { return services_; }
@@ -124,6 +127,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   MonotonicTime get_report_deadline() const;
   void send_report(MonotonicTime current_time);
   void start_heartbeat(MonotonicTime current_time);
+  void maintain_direct_egress(MonotonicTime current_time);
   void probe_addresses(std::uint64_t reply_count, MonotonicTime current_time);
 
   /// Null if HostOptions has a table store.
@@ -143,6 +147,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   DemandReporter demands_;
   ReportScheduler scheduler_;
   AddressMonitor addresses_;
+  DirectEgress egress_;
   Witness witness_;
   std::vector<proto::AgentQueryResult> query_results_;
   bool has_stored_declaration_ = false;

@@ -76,6 +76,7 @@ void FastPathDriver::apply_core_changes(MonotonicTime current_time) {
   fast_path_.set_daemon_deadline(core_.get_next_deadline() + kMaxLateness);
   fast_path_.set_host_id(host_.get_host_id());
   fast_path_.refresh_new_vms();
+  egress_.apply_state(host_.get_egress());
   if (border_generation_ != core_.get_borders().get_generation()) {
     apply_borders();
   }
@@ -145,6 +146,9 @@ void FastPathDriver::write_metrics(MetricsWriter& metrics) const {
       store_.get_maps().program_counters.sum_counters<fastpath::ProgramCounters>();
   metrics.add_counter("blocknat_fast_path_opened_flows_total", "Flows that the kernel has opened.",
                       counters.opened_flows);
+  metrics.add_counter("blocknat_fast_path_direct_packets_total",
+                      "Outbound packets that the kernel has sent past the borders.",
+                      counters.direct_packets);
   metrics.add_counter("blocknat_fast_path_dropped_packets_total",
                       "Packets that the kernel could neither forward nor leave to the daemon.",
                       counters.dropped_packets);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/agent_core.h"
+#include "agent_runtime/egress_driver.h"
 #include "fastpath/agent/agent_fast_path.h"
 #include "fastpath/agent/event_ring.h"
 #include "fastpath/agent/kernel_table_store.h"
@@ -45,6 +46,10 @@ class FastPathDriver {
   /// Returns how long ago the flow event that the core is passing on has happened.
   Duration get_event_age() const { return event_age_; }
   void visit_first_packets(const FirstPacketVisitor& visit) const;
+  /// See DirectEgress::ProbeSender. Only the programs send directly.
+  std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) {
+    return fast_path_.get_programs() != nullptr ? egress_.send_probe(probe, source) : 0;
+  }
   void write_metrics(MetricsWriter& metrics) const;
 
  private:
@@ -59,6 +64,7 @@ class FastPathDriver {
   fastpath::KernelTableStore& store_;
   std::unique_ptr<fastpath::EventRing> events_;
   Handlers handlers_;
+  EgressDriver egress_{store_.get_maps()};
   std::optional<Status> load_status_;
   MonotonicTime start_time_;
   MonotonicTime last_poll_time_;

@@ -139,6 +139,11 @@ void collect_host_metrics(const AgentCore& core, MetricsWriter& metrics) {
                     }));
   metrics.add_gauge("blocknat_agent_unattached_vms", "Declared VMs whose interface is not open.",
                     sum_hosts(core, count_unattached_vms));
+  metrics.add_gauge("blocknat_agent_rejected_egress_addresses",
+                    "Public addresses that use the tunnel although egress is direct.",
+                    sum_hosts(core, [](const HostAgent& host) {
+                      return host.get_egress().count_rejected_addresses();
+                    }));
   metrics.add_gauge("blocknat_agent_leases", "Leases held.", count_leases(core));
   const nat::PortUsage ports = sum_port_usage(core);
   metrics.add_gauge("blocknat_agent_leased_ports", "Ports leased.", ports.leased_port_count);

@@ -352,6 +352,10 @@ void BorderCore::publish_view(MonotonicTime current_time) {
   if (is_caught_up()) {
     describe_membership(get_state(), view);
   }
+  if (get_state().get_resources().get_settings().direct_egress() &&
+      has_feature(get_state().get_enabled_features(), Feature::DirectEgress)) {
+    view.revocations = installer_.get_revocations();
+  }
   shared_state_.publish_view(std::move(view));
 }
 

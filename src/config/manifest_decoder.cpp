@@ -235,10 +235,13 @@ std::optional<proto::ResourceKind> parse_kind(std::string_view text) {
 }
 
 proto::Settings decode_settings(const ConfigNode& node) {
-  node.check_keys({"host_timeout", "kind", "generation"});
+  node.check_keys({"host_timeout", "egress", "kind", "generation"});
   proto::Settings settings = make_default_settings();
   if (const ConfigNode* host_timeout = node.find("host_timeout")) {
     settings.set_host_timeout_ms(decode_milliseconds(*host_timeout));
+  }
+  if (const ConfigNode* egress = node.find("egress")) {
+    settings.set_direct_egress(egress->as_choice({"tunnel", "direct"}) == 1);
   }
   if (const ConfigNode* generation = node.find("generation")) {
     settings.set_generation(generation->as_uint64(1));

@@ -53,7 +53,8 @@ json::array encode_list(const auto& resources) {
 
 json::object encode_resource(const proto::Settings& settings) {
   json::object object{{"kind", "settings"},
-                      {"host_timeout", format_milliseconds(settings.host_timeout_ms())}};
+                      {"host_timeout", format_milliseconds(settings.host_timeout_ms())},
+                      {"egress", settings.direct_egress() ? "direct" : "tunnel"}};
   if (settings.generation() != 0) {
     object["generation"] = settings.generation();
   }

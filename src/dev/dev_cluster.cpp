@@ -206,6 +206,9 @@ Status run_dev_cluster(const DevOptions& options, const std::function<void()>& o
   NamespaceReaper reaper([&] { remove_cluster_traces(directory, claim); });
   DevNetwork network(claim, reaper, options.underlay_mtu);
   BLOCKNAT_RETURN_IF_ERROR(network.create_nodes(region.nodes));
+  if (region.manifest.settings().direct_egress()) {
+    BLOCKNAT_RETURN_IF_ERROR(network.connect_fabric(region.nodes));
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(local_cluster, launcher::LocalCluster::create(
                                                {directory.get_cluster_directory(), region.nodes}));
   DevCluster cluster(options, network, *local_cluster);

@@ -170,6 +170,25 @@ Status DevNetwork::connect_uplink(const NodeSpec& border, std::size_t border_ind
       {{"ipv4/ip_forward", "1"}, {"ipv4/conf/uplink/accept_local", "1"}});
 }
 
+Status DevNetwork::connect_fabric(const std::vector<NodeSpec>& nodes) {
+  const NetworkNamespace& router = node_namespaces_.at("router");
+  const std::string gateway = to_string(claim_.get_address(launcher::AddressGroup::Router, 0));
+  BLOCKNAT_RETURN_IF_ERROR(
+      node_namespaces_.at("underlay")
+          .run_ip_commands(
+              fmt::format("link add router master switch up type veth peer name fabric netns {}\n",
+                          router.get_path())));
+  BLOCKNAT_RETURN_IF_ERROR(router.run_ip_commands(
+      fmt::format("link set fabric up\naddress add {}/16 dev fabric\n", gateway)));
+  for (const NodeSpec& node : nodes) {
+    if (node.kind == NodeKind::Agent) {
+      BLOCKNAT_RETURN_IF_ERROR(node_namespaces_.at(node.name).run_ip_commands(
+          fmt::format("route add default via {}\n", gateway)));
+    }
+  }
+  return {};
+}
+
 Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms) {
   std::erase_if(vm_links_, [&](const auto& entry) {
     const auto declared = vms.find(entry.first);

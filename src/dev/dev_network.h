@@ -38,6 +38,9 @@ class DevNetwork {
   /// Creates everything but the VMs, and sets each node's `network_namespace`.
   Status create_nodes(std::vector<launcher::NodeSpec>& nodes);
 
+  /// Links the router to the underlay, and makes it the hosts' default gateway, for direct egress.
+  Status connect_fabric(const std::vector<launcher::NodeSpec>& nodes);
+
   /// Creates, moves and disconnects VMs until they match `vms`. A VM keeps its namespace and
   /// sockets when it moves. Returns an error after attempting every VM.
   Status reconcile_vms(const std::map<std::string, VmAttachment>& vms);

@@ -142,6 +142,15 @@ Result<std::string> check_store_member(const NodeConfig& config, Ipv4Address add
   return "voting";
 }
 
+/// The agent's probes test whether the fabric accepts the public addresses as sources.
+Result<std::string> check_egress(const NodeConfig& config, Ipv4Address address) {
+  BLOCKNAT_ASSIGN_OR_RETURN(response, query_daemon(config, address, "/metrics"));
+  if (response.body.find("\nblocknat_agent_rejected_egress_addresses 0") == std::string::npos) {
+    return make_error("uses the tunnel; see BlocknatDirectEgressRejected in the runbook");
+  }
+  return "as declared";
+}
+
 Result<std::string> check_daemon(const NodeConfig& config, Ipv4Address address) {
   const Result<HttpResponse> response = query_daemon(config, address, "/readyz");
   if (!response) {
@@ -216,6 +225,9 @@ class SubjectChecker {
     if (config.role == Role::Border) {
       add_finding("IP forwarding", check_ip_forwarding());
       add_finding("condition", check_border_condition(config, address));
+    }
+    if (config.role == Role::Agent) {
+      add_finding("egress", check_egress(config, address), /*is_advisory=*/true);
     }
     add_finding("disk space", check_disk_space(config.data_directory), /*is_advisory=*/true);
     add_finding("daemon", check_daemon(config, address));

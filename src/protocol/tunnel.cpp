@@ -23,7 +23,8 @@ struct ControlFrame {
   /// BorderMember, or a token.
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
-  /// public address of an AddressProbe, a witness clock, or the count and port of a BorderMember.
+  /// address in an AddressProbe or EgressPermit, a witness clock, or the count and port of a
+  /// BorderMember.
   boost::endian::big_uint32_t argument = 0;
   /// In a WitnessReply, the contact age in milliseconds.
   boost::endian::big_uint32_t flags = 0;
@@ -139,6 +140,21 @@ void append_control(Bundler& bundler, Endpoint destination, const BorderMember& 
                 .flags = member.is_drained ? kDrainedFlag : 0});
 }
 
+void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request) {
+  append_frame(bundler, destination, request.revision,
+               {.kind = FrameKind::EgressRequest,
+                .host_id = request.host_id.get_value(),
+                .identifier = request.token});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::EgressPermit,
+                .host_id = permit.host_id.get_value(),
+                .identifier = permit.token,
+                .argument = permit.probe_destination.get_value()});
+}
+
 Probe Frame::get_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
@@ -207,13 +223,23 @@ BorderMember Frame::get_border_member() const {
           .revision = frame.get_revision()};
 }
 
+EgressRequest Frame::get_egress_request() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), frame.identifier, frame.get_revision()};
+}
+
+EgressPermit Frame::get_egress_permit() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), frame.identifier, Ipv4Address(frame.argument)};
+}
+
 bool FrameReader::has_control_header() const {
   if (remaining_.size() < kControlFrameSize) {
     return false;
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   return header.is_valid() && header.kind >= FrameKind::Probe &&
-         header.kind <= FrameKind::BorderMember;
+         header.kind <= FrameKind::EgressPermit;
 }
 
 }  // namespace blocknat::tunnel

@@ -142,6 +142,32 @@ struct BorderMember {
   bool operator==(const BorderMember&) const = default;
 };
 
+/// Agent to border: requests an EgressPermit.
+struct EgressRequest {
+  HostId host_id;
+  std::uint64_t token = 0;
+  /// The host sends on no lease that was revoked at or before this revision.
+  LogPosition revision;
+
+  bool operator==(const EgressRequest&) const = default;
+};
+
+/// Border to agent: none of the host's leases is revoked, so it may send past the borders (S12).
+struct EgressPermit {
+  /// From the moment of the request, on the host's clock.
+  static constexpr Duration kLifetime = 3s;
+  /// On the leader's clock.
+  static constexpr Duration kMaxLifetime = 4s;
+
+  HostId host_id;
+  /// Copied from the request.
+  std::uint64_t token = 0;
+  /// A public address of the region, to which the host can send an AddressProbe through the fabric.
+  Ipv4Address probe_destination;
+
+  bool operator==(const EgressPermit&) const = default;
+};
+
 inline constexpr std::size_t kControlFrameSize = 48;
 
 /// Appends a data frame header and returns the `packet_size` bytes that follow it, which the
@@ -165,6 +191,8 @@ void append_control(Bundler& bundler, Endpoint destination, const WitnessQuery& 
 void append_control(Bundler& bundler, Endpoint destination, const WitnessReply& reply);
 void append_control(Bundler& bundler, Endpoint destination, const MembershipQuery& query);
 void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member);
+void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request);
+void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -191,6 +219,8 @@ class Frame {
   WitnessQuery get_witness_query() const;
   WitnessReply get_witness_reply() const;
   BorderMember get_border_member() const;
+  EgressRequest get_egress_request() const;
+  EgressPermit get_egress_permit() const;
 
  private:
   const DataHeader& get_header() const {

@@ -24,6 +24,8 @@ enum class FrameKind : uint8_t {
   WitnessReply = 0x8a,
   MembershipQuery = 0x8b,
   BorderMember = 0x8c,
+  EgressRequest = 0x8d,
+  EgressPermit = 0x8e,
 };
 
 /// Geneve header (RFC 8926) and its one option, followed on the wire by an IPv4 packet.

@@ -19,6 +19,8 @@ enum class Feature : std::uint8_t {
   EarlyReclaim = 1,
   /// Hosts attest fences, borders forward under a permit, and a fence skips silent borders.
   Witnesses = 2,
+  /// Borders give egress permits, and every fence waits them out.
+  DirectEgress = 3,
   /// Agents enforce Vm.suspended, Vm.additional_prefixes and Gateway.denied_destinations.
   VmPolicy = 8,
 };
@@ -36,6 +38,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::VmLeases, .name = "vm_leases"},
     {.feature = Feature::EarlyReclaim, .name = "early_reclaim", .concerns_borders = true},
     {.feature = Feature::Witnesses, .name = "witnesses", .concerns_borders = true},
+    {.feature = Feature::DirectEgress, .name = "direct_egress", .concerns_borders = true},
     {.feature = Feature::VmPolicy, .name = "vm_policy", .concerns_agents = true},
 };
 

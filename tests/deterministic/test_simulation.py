@@ -35,6 +35,10 @@ MUTATIONS = {
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
         ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
+    "egress_permit_wait": ("fenced_packet", [
+        ("src/controller/fencing/revoker.cpp", r" \+ permit_wait\)", ")")]),
+    "egress_permit_revision": ("fenced_packet", [
+        ("src/border/forwarding/forwarder_control.cpp", r"request\.revision >= view_.*?host_id\)", "true")]),
     "idle_block": ("misdelivered|early_reuse|early_grant", [
         ("src/agent/nat/sweep.cpp", r" && range\.record_count == 0", "")]),
     "released_lease": ("double_issued|early_reuse|misdelivered", [
@@ -74,6 +78,7 @@ def test_every_seed_keeps_the_invariants_and_recovers():
 
     assert result.returncode == 0, result.stdout + result.stderr
     for event in ["agents that resumed their flows", "blocks granted to another host",
+                  "packets sent past the borders",
                   "established connections", "fence commands", "fenced leases",
                   "refused connections", "tuples reused by another VM", "rounds without a border",
                   "rounds without the witnesses", "border restarts without a controller",

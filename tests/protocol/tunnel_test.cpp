@@ -59,6 +59,21 @@ TEST_F(TunnelTest, WitnessAndMembershipFramesRoundTrip) {
   EXPECT_EQ(frame_.get_border_member(), member);
 }
 
+TEST_F(TunnelTest, EgressFramesRoundTrip) {
+  const EgressRequest request{HostId(1), std::uint64_t{2} << 40U, {3, 4}};
+  const EgressPermit permit{HostId(5), std::uint64_t{6} << 40U, Ipv4Address(7)};
+  append_control(bundler_, kPeer, request);
+  append_control(bundler_, kPeer, permit);
+  std::vector<std::uint8_t> datagram = take_datagram();
+
+  FrameReader reader(datagram);
+
+  ASSERT_TRUE(reader.read_frame(frame_));
+  EXPECT_EQ(frame_.get_egress_request(), request);
+  ASSERT_TRUE(reader.read_frame(frame_));
+  EXPECT_EQ(frame_.get_egress_permit(), permit);
+}
+
 TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
   const Probe probe{HostId(1), 2, 3, {4, 5}};
   const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}, true, 0x8000'0001};

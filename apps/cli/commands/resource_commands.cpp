@@ -20,7 +20,7 @@ struct ReadOptions {
 
 const std::vector<Column>& get_columns(const std::string& collection) {
   static const std::map<std::string, std::vector<Column>> kColumns{
-      {"settings", {{"HOST_TIMEOUT", "/host_timeout"}}},
+      {"settings", {{"HOST_TIMEOUT", "/host_timeout"}, {"EGRESS", "/egress"}}},
       {"borders",
        {{"NAME", "/name"},
         {"UNDERLAY", "/underlay"},

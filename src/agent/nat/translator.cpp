@@ -190,6 +190,12 @@ void Translator::restart_probation(LeaseId lease_id, MonotonicTime current_time)
   }
 }
 
+bool Translator::is_ending_flows() const {
+  return std::ranges::any_of(vms_, [](const std::unique_ptr<Vm>& vm) {
+    return vm != nullptr && vm->awaits_requested_sweep();
+  });
+}
+
 std::vector<VmDemand> Translator::take_demands() {
   host_.has_control_update = false;
   std::vector<VmDemand> demands;

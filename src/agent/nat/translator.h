@@ -74,6 +74,8 @@ class Translator {
   void withdraw_lease(LeaseId lease_id, MonotonicTime current_time);
   /// Does nothing unless the lease's block is in probation (S11).
   void restart_probation(LeaseId lease_id, MonotonicTime current_time);
+  /// Returns true until the flows of withdrawn leases have all ended.
+  bool is_ending_flows() const;
   /// Returns the leases that were given up since the last call (S6).
   std::vector<ReleasedLease> take_released_leases() { return leases_.take_released_leases(); }
   /// Returns the demand of every VM, ordered by ID, and clears has_control_update.

@@ -48,6 +48,8 @@ class Vm final : public flow::FlowListener {
   MonotonicTime get_next_deadline() const {
     return std::min(evaluation_deadline_, sweep_deadline_);
   }
+  /// Returns true until a sweep has applied the last change of the declaration or the leases.
+  bool awaits_requested_sweep() const { return awaits_requested_sweep_; }
   const VmDemand& get_demand() const { return demand_; }
 
   // Packets (vm_outbound.cpp and vm_inbound.cpp).
@@ -132,6 +134,7 @@ class Vm final : public flow::FlowListener {
   VmConfig config_;
   VmIndex index_;
   bool has_guest_ = false;
+  bool awaits_requested_sweep_ = false;
   LeaseTable& leases_;
   PortPool ports_;
   Sweep sweep_;

@@ -39,6 +39,7 @@ void Vm::request_evaluation() {
 }
 
 void Vm::request_sweep() {
+  awaits_requested_sweep_ = true;
   sweep_.cancel_sweep();
   sweep_deadline_ = host_.current_time;
   request_evaluation();
@@ -66,6 +67,7 @@ void Vm::advance_sweep() {
       sweep_.sweep_buckets(kSweptBucketsPerSlice, get_sweep_settings());
   if (result) {
     sweep_result_ = *result;
+    awaits_requested_sweep_ = false;
     downtime_ = {};
     flow::store_shared(get_state().peak_tuple_count, result->tuple_count);
     sweep_deadline_ = kNoDeadline;

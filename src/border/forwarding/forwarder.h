@@ -78,6 +78,7 @@ class Forwarder {
 
   void handle_control_frame(tunnel::Frame frame, Ipv4Address sender);
   void send_members(HostId host_id, Endpoint underlay);
+  void answer_egress_request(const tunnel::EgressRequest& request, Endpoint underlay);
   void send_echoes();
   void loop_address_probe(const tunnel::AddressProbe& probe);
   /// Returns false unless `packet` is a looped probe of a declared host.

@@ -61,6 +61,8 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
     shared_state_.get_witness_mailbox().post_reply({sender, frame.get_witness_reply()});
   } else if (frame.get_kind() == tunnel::FrameKind::MembershipQuery) {
     send_members(frame.get_host_id(), *underlay);
+  } else if (frame.get_kind() == tunnel::FrameKind::EgressRequest) {
+    answer_egress_request(frame.get_egress_request(), *underlay);
   } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
     loop_address_probe(frame.get_address_probe());
   } else {
@@ -75,6 +77,17 @@ void Forwarder::send_members(HostId host_id, Endpoint underlay) {
   for (tunnel::BorderMember member : view_.members) {
     member.host_id = host_id;
     tunnel::append_control(tunnel_bundler_, underlay, member);
+  }
+}
+
+void Forwarder::answer_egress_request(const tunnel::EgressRequest& request, Endpoint underlay) {
+  const std::vector<Ipv4Address>& addresses = view_.table->addresses.get_keys();
+  if (view_.is_forwarding && view_.revocations != nullptr && !addresses.empty() &&
+      request.revision >= view_.revocations->get_revision(request.host_id)) {
+    tunnel::append_control(
+        tunnel_bundler_, underlay,
+        tunnel::EgressPermit{request.host_id, request.token,
+                             addresses[echo_random_.draw_below(addresses.size())]});
   }
 }
 

@@ -9,6 +9,7 @@
 #include "border/forwarding/echo_window.h"
 #include "border/forwarding/forwarding_table.h"
 #include "border/forwarding/relay_table.h"
+#include "border/forwarding/revocation_index.h"
 #include "border/forwarding/witness_mailbox.h"
 #include "packet/fragments.h"
 #include "protocol/tunnel.h"
@@ -36,6 +37,8 @@ struct ForwardingView {
   /// The membership at `revision`, without host IDs. Empty until the border has caught up.
   std::vector<tunnel::BorderMember> members;
   std::uint32_t membership_digest = 0;
+  /// Null unless egress is direct.
+  std::shared_ptr<const RevocationIndex> revocations;
 
   bool operator==(const ForwardingView&) const = default;
 };

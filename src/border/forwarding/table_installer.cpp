@@ -48,6 +48,7 @@ std::bitset<65536> compute_reserved_prefixes() {
 }  // namespace
 
 void TableInstaller::install_changes(const ClusterState& state, const StateChanges& changes) {
+  record_revocations(state, changes);
   const LeaseMap& leases = state.get_leases();
   if (changes.reloaded || changes.host_declarations_changed) {
     host_underlays_ = decltype(host_underlays_)(list_host_underlays(state));
@@ -106,6 +107,23 @@ std::vector<InstalledLease> TableInstaller::list_leases() const {
     }
   }
   return leases;
+}
+
+void TableInstaller::record_revocations(const ClusterState& state, const StateChanges& changes) {
+  const tunnel::LogPosition revision = state.get_revision().get_position();
+  if (changes.reloaded) {
+    revocations_ = std::make_shared<RevocationIndex>(RevocationIndex{revision});
+    return;
+  }
+  std::shared_ptr<RevocationIndex> updated;
+  for (const BlockChange& change : changes.blocks) {
+    if (change.previous_state == BlockState::Leased && change.state != BlockState::Free) {
+      if (updated == nullptr) {
+        revocations_ = updated = std::make_shared<RevocationIndex>(*revocations_);
+      }
+      updated->host_revisions[change.host_id] = revision;
+    }
+  }
 }
 
 void TableInstaller::rebuild_index(const ClusterState& state) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "border/forwarding/forwarding_table.h"
+#include "border/forwarding/revocation_index.h"
 #include "state/cluster_state.h"
 
 namespace blocknat::border {
@@ -27,6 +28,7 @@ class TableInstaller {
   std::size_t audit_addresses(const ClusterState& state);
 
   const std::shared_ptr<const ForwardingTable>& get_table() const { return table_; }
+  const std::shared_ptr<const RevocationIndex>& get_revocations() const { return revocations_; }
   /// Computed from the slots. It equals LeaseMap::get_digest when the table is correct.
   std::uint64_t get_digest() const { return digest_; }
   std::size_t get_lease_count() const { return lease_count_; }
@@ -34,6 +36,7 @@ class TableInstaller {
   std::vector<InstalledLease> list_leases() const;
 
  private:
+  void record_revocations(const ClusterState& state, const StateChanges& changes);
   void rebuild_index(const ClusterState& state);
   /// Makes the slots of `address`, which may have been removed, equal to `state`. Returns the
   /// number of slots that changed.
@@ -45,6 +48,7 @@ class TableInstaller {
 
   std::map<Ipv4Address, std::shared_ptr<SlotArray>> slot_arrays_;
   std::shared_ptr<const ForwardingTable> table_ = std::make_shared<ForwardingTable>();
+  std::shared_ptr<const RevocationIndex> revocations_ = std::make_shared<RevocationIndex>();
   std::uint64_t digest_ = 0;
   std::size_t lease_count_ = 0;
   FlatIndex<HostId, Endpoint> host_underlays_;

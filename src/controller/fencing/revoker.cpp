@@ -1,6 +1,7 @@
 #include "controller/fencing/revoker.h"
 
 #include "controller/fencing/border_membership.h"
+#include "protocol/tunnel.h"
 
 namespace blocknat::controller {
 namespace {
@@ -91,8 +92,13 @@ void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime cu
   if (result.settles_witnesses) {
     witnesses_.settle_witnesses();
   }
+  // No border gives these leases' holders an egress permit any more, but they may have one (S12).
+  const Duration permit_wait =
+      view_.get_state().get_resources().get_settings().has_had_direct_egress()
+          ? tunnel::EgressPermit::kMaxLifetime
+          : 0s;
   for (const LeaseReference& lease : result.fenced_leases) {
-    fenced_blocks_.add_lease(lease, current_time);
+    fenced_blocks_.add_lease(lease, current_time + permit_wait);
   }
   if (view_.is_membership_changing()) {
     proto::BorderMembership membership = view_.get_state().get_border_membership();

@@ -29,6 +29,8 @@ Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
   const std::initializer_list<std::tuple<const char*, BpfMap AgentMapSet::*, MapDefinition>> rows{
       {"settings_map", &AgentMapSet::settings, define_array<AgentSettings>(1)},
       {"borders", &AgentMapSet::borders, define_hash<std::uint32_t, bool>(kMaxBorderCount)},
+      {"direct_addresses", &AgentMapSet::direct_addresses,
+       define_hash<std::uint32_t, bool>(kMaxDirectAddressCount)},
       {"vm_ports", &AgentMapSet::vm_ports, define_array<VmPort>(kMaxVmCount)},
       {"interface_owners", &AgentMapSet::interface_owners,
        define_hash<std::uint32_t, std::uint32_t>(2 * kMaxVmCount)},

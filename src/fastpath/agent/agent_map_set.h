@@ -18,6 +18,7 @@ struct AgentMapSet {
   std::map<std::string, int> descriptors;
   BpfMap settings;
   BpfMap borders;
+  BpfMap direct_addresses;
   BpfMap vm_ports;
   BpfMap interface_owners;
   BpfMap lease_owners;

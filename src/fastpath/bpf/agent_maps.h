@@ -21,6 +21,9 @@ inline constexpr uint64_t kMaxNoticeLifetimeMs = 5000;
 /// At 20,000 connections a second, the last 200 ms.
 inline constexpr uint32_t kFirstPacketCapacity = 4096;
 
+inline constexpr uint32_t kFabricRouteCount = 4;
+inline constexpr uint32_t kMaxDirectAddressCount = 4096;
+
 constexpr uint8_t get_border_cache_index(BigEndian<uint32_t> address) {
   return address.raw * 0x9e3779b1U >> 24U;
 }
@@ -32,6 +35,9 @@ struct AgentSettings {
   /// The MSS that fits the tunnel.
   uint16_t max_segment_size;
   TunnelRoute routes[kBorderRouteCount];
+  /// On CLOCK_BOOTTIME. Until then, the keys of `direct_addresses` send on `fabric_routes` (S12).
+  uint64_t egress_deadline_ns;
+  NextHop fabric_routes[kFabricRouteCount];
   /// Most keys of the `borders` map, or 0. It saves the helper call of a hash lookup.
   BigEndian<uint32_t> border_cache[256];
   /// On CLOCK_MONOTONIC. After it the daemon counts as dead, and the programs answer in its place.
@@ -128,6 +134,7 @@ enum class SlowPathReason : uint32_t {
 struct ProgramCounters {
   uint64_t slow_path_packets[static_cast<uint32_t>(SlowPathReason::Count)];
   uint64_t opened_flows;
+  uint64_t direct_packets;
   uint64_t dropped_packets;
   uint64_t lost_flow_events;
 };

@@ -13,6 +13,8 @@ using namespace blocknat::fastpath;
 BLOCKNAT_SHARED_MAP(settings_map, uint32_t, AgentSettings);
 // Keyed by underlay address.
 BLOCKNAT_SHARED_MAP(borders, uint32_t, bool);
+// Keyed by public address, in host byte order.
+BLOCKNAT_SHARED_MAP(direct_addresses, uint32_t, bool);
 BLOCKNAT_SHARED_MAP(vm_ports, uint32_t, VmPort);
 // From interface index to VM index.
 BLOCKNAT_SHARED_MAP(interface_owners, uint32_t, uint32_t);
@@ -188,6 +190,21 @@ int start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& st
   return refuse_packet(buffer, state);
 }
 
+/// Returns null unless the translated packet may go straight to the fabric (S12).
+const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSettings& settings,
+                                 const PacketState& state, uint32_t flow_hash) {
+  const uint64_t deadline_ns = flow::load_shared(settings.egress_deadline_ns);
+  if (deadline_ns == 0) {
+    return nullptr;
+  }
+  const NextHop& next_hop = settings.fabric_routes[make_opaque(flow_hash) % kFabricRouteCount];
+  const bool is_direct =
+      get_wire_size(buffer, state) <= next_hop.mtu &&
+      find_element(direct_addresses, state.context.flow.public_address) != nullptr &&
+      call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() < deadline_ns;
+  return is_direct ? &next_hop : nullptr;
+}
+
 /// Handles an IPv4 frame from the port's guest to its gateway. No check that can leave the packet
 /// to the daemon follows a change of its flow.
 int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
@@ -232,18 +249,23 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
     return pass_to_daemon(SlowPathReason::FlowMismatch);
   }
   if (!is_port_unchanged(port, state) ||
-      !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size) ||
-      !encapsulate(buffer, state.length, settings.underlay_address, route, flow_hash,
-                   tunnel::make_data_header(settings.host_id, context.flow.lease_id))) {
+      !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {
     return drop_packet();
   }
   if (agent::is_repeatable_packet(context.key.protocol, state.length, context.key.remote_port,
                                   context.segment.flags, state.tcp_header_length)) {
-    record_first_packet(buffer, settings, kInnerPacketOffset, state.length, context.flow.lease_id,
+    record_first_packet(buffer, settings, kEthernetHeaderSize, state.length, context.flow.lease_id,
                         context.time_ns);
   }
+  const NextHop* next_hop = find_direct_route(buffer, settings, state, flow_hash);
+  if (next_hop != nullptr) {
+    increment_counter(&ProgramCounters::direct_packets);
+  } else if (!encapsulate(buffer, state.length, settings.underlay_address, route, flow_hash,
+                          tunnel::make_data_header(settings.host_id, context.flow.lease_id))) {
+    return drop_packet();
+  }
   count_forwarded_packet<Direction::Outbound>(buffer, state, *vm);
-  return send_to_next_hop(buffer, route.next_hop);
+  return send_to_next_hop(buffer, next_hop != nullptr ? *next_hop : route.next_hop);
 }
 
 int handle_vm_frame(__sk_buff& buffer, const VmPort& port, PacketState& state) {

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <mutex>
+#include <set>
+#include <span>
+
+#include "fastpath/agent/agent_map_set.h"
+#include "fastpath/route_watcher.h"
+
+namespace blocknat::fastpath {
+
+/// Tells the agent's programs the next hops of the host's default route, for direct egress.
+class FabricRoutes {
+ public:
+  explicit FabricRoutes(const AgentMapSet& maps);
+
+  /// Sends an IPv4 packet to each next hop without blocking, and returns their number.
+  std::size_t send_to_each_route(std::span<const std::uint8_t> packet);
+
+ private:
+  /// Runs on the watcher's thread.
+  void apply_changes(const RouteChanges& changes);
+
+  AgentSettings& settings_;
+  Ipv4Address underlay_address_;
+  FileDescriptor socket_;
+  std::vector<Ipv4Address> sample_destinations_;
+  /// Those of `sample_destinations_`.
+  std::vector<Neighbor> neighbors_;
+  std::mutex mutex_;
+  std::vector<NextHop> next_hops_;
+  RouteWatcher watcher_{std::bind_front(&FabricRoutes::apply_changes, this)};
+};
+
+}  // namespace blocknat::fastpath
