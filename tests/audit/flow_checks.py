@@ -122,7 +122,11 @@ def check_tuple_reuse(record, statistics):
     for bindings in group_by(record.bindings, Binding.get_tuple).values():
         for previous, current in zip(bindings, bindings[1:]):
             client = previous.flow_id[0]
-            min_gap = 0 if previous.protocol == "tcp" else IDLE_TIMEOUT
+            # A reboot ends the flows of its VMs, which may get their own blocks back at once.
+            has_ended = client == current.flow_id[0] and any(
+                client in event.clients and previous.last_departure < event.end and event.start < current.first_arrival
+                for event in record.get_events("dead_node"))
+            min_gap = 0 if previous.protocol == "tcp" or has_ended else IDLE_TIMEOUT
             if client != current.flow_id[0]:
                 statistics["tuples_reused_by_another_vm"] += 1
                 statistics["tuples_reused_within_a_host"] += (

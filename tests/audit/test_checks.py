@@ -44,6 +44,8 @@ VIOLATIONS = {
     "address_of_two_gateways": ("check_address_moves", lambda builder: builder.add_event(
         "client", client=2, gateway="blog")),
     "tuple_of_a_live_flow": ("check_tuple_reuse", lambda builder: builder.add_flow(1, 2002, 1024, 101.9)),
+    "tuple_of_a_rebooted_host": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9).add_event(
+        "dead_node", node="host-1", clients=[1], start=100.5, end=101)),
     "held_udp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9)),
     "held_tcp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1025, 101.9, "tcp")),
     "hold_not_restarted": ("check_hold_restart", lambda builder: builder.add_fault_free_stream().add_flow(
@@ -196,6 +198,8 @@ PERMITTED_CHANGES = {
     "timeout_during_user_space_pause": lambda builder: builder.add_timeout().add_pause(99, 106, has_fast_path=False),
     "acknowledgment_of_own_previous_connection": lambda builder: builder.add_lost_syn(1, 2002, 110).add_delivery(
         1, 2002, 110.1, "tcp", flags=ACK, sequence=33, acknowledgment=10**6),
+    "own_tuple_after_reboot": lambda builder: builder.add_flow(1, 2002, 1024, 101.9).add_event(
+        "dead_node", node="host-1", clients=[1], start=100.5, end=101),
     "own_tuple_after_close": lambda builder: builder.add_flow(1, 2002, 1025, 100.2, "tcp"),
     "loss_during_user_space_pause": lambda builder: builder.add_lossy_flow(30).add_pause(
         100.2, 104, has_fast_path=False),
