@@ -1,6 +1,6 @@
 """P1: an address passes to another tenant while a peer keeps streaming to thousands of its tuples.
 
-A grant starts at a random block, so the next tenant's VM takes every port that it can get.
+The streamed blocks are granted last, so the floor of the next tenant's VM is the whole address.
 """
 
 import concurrent.futures
@@ -185,7 +185,8 @@ def verify_transfer(transfer, free_address, new_reuse_delay="5s", port_step=2):
     with run_in_background(transfer.send_streams, streamed_ports):
         wait_until(lambda: transfer.count_received_datagrams("old-vm"), description="a stream at old-vm")
         free_address(transfer)
-        transfer.apply_manifest(gateways=[NEW_GATEWAY | dict(addresses=[ADDRESS], reuse_delay=new_reuse_delay)])
+        transfer.apply_manifest(gateways=[NEW_GATEWAY | dict(addresses=[ADDRESS], reuse_delay=new_reuse_delay,
+                                                             min_ports_per_vm=len(PUBLIC_PORTS))])
         wait_until(lambda: transfer.open_flows("new-vm", PUBLIC_PORTS[:10]), TRANSFER_TIMEOUT, f"new-vm on {ADDRESS}")
         wait_until(lambda: len(transfer.open_flows("new-vm", PUBLIC_PORTS) & silent_ports) > len(silent_ports) / 4,
                    TRANSFER_TIMEOUT, "flows of new-vm in the streamed blocks")
