@@ -1,8 +1,13 @@
 """Keeps the disk usage and the duration of a test run small."""
 
+import os
+
 import pytest
 
 from dev_cluster import remove_write_ahead_logs
+
+# A daemon that a test starts without the launcher leaves nothing in the machine's own /run and /sys/fs/bpf.
+os.environ.update(BLOCKNAT_PIN_DIRECTORY="/dev/null/pins", BLOCKNAT_MEMORY_FILE="/dev/null/memory")
 
 
 @pytest.fixture(autouse=True)

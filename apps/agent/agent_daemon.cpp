@@ -94,6 +94,7 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
                                       ? duplicate_descriptor(inherited_state->lock_descriptor())
                                       : HostLock::lock_directory(configuration_.data_directory));
   BLOCKNAT_RETURN_IF_ERROR(open_sockets(inherited_state));
+  configuration_.memory.owner_id = HostLock::identify_file(lock);
   BLOCKNAT_RETURN_IF_ERROR(open_memory(inherited_state));
   host_lock_.emplace(std::move(lock), configuration_.underlay,
                      memory_ ? memory_->get_location() : "private");

@@ -19,8 +19,8 @@ constexpr const char* kCheckpointPrefix = "checkpoint-";
 constexpr const char* kAttemptsName = "resume-attempts";
 constexpr std::uint8_t kMaxAttemptCount = 10;
 
-std::string get_checkpoint_prefix() {
-  return fmt::format("{}{}-{}-", kCheckpointPrefix, flow::kLayoutVersion,
+std::string get_checkpoint_prefix(std::uint64_t owner_id) {
+  return fmt::format("{}{:x}-{}-{}-", kCheckpointPrefix, owner_id, flow::kLayoutVersion,
                      fastpath::kMapLayoutVersion);
 }
 
@@ -44,7 +44,7 @@ Result<std::unique_ptr<AgentMemory>> AgentMemory::open(const MemoryOptions& opti
         options.memory_file, &AgentMemory::open_file,
         [] { return FileDescriptor(memfd_create("blocknat-agent", MFD_CLOEXEC)); }));
   }
-  memory->checkpoints_.emplace(*memory->regions_, get_checkpoint_prefix());
+  memory->checkpoints_.emplace(*memory->regions_, get_checkpoint_prefix(options.owner_id));
   return memory;
 }
 

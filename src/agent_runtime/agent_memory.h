@@ -12,6 +12,8 @@ struct MemoryOptions {
   /// Empty if the host has no network devices, and therefore no use for BPF maps.
   std::filesystem::path pin_directory;
   std::filesystem::path memory_file;
+  /// A checkpoint that was saved under another value is ignored. See HostLock::identify_file.
+  std::uint64_t owner_id = 0;
 };
 
 /// What an agent leaves to its successor within one boot: one host's flow tables, its checkpoint,

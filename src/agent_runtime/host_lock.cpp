@@ -1,10 +1,12 @@
 #include "agent_runtime/host_lock.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <sstream>
 #include <tuple>
 
+#include "base/hash.h"
 #include "io/file.h"
 
 namespace blocknat::agent {
@@ -20,6 +22,13 @@ Result<FileDescriptor> HostLock::lock_directory(const std::filesystem::path& dat
   return lock_file(data_directory / "agent.lock").map_error([](const Error& error) {
     return Error{error.message + " (to upgrade a running agent, send it SIGHUP)"};
   });
+}
+
+std::uint64_t HostLock::identify_file(const FileDescriptor& descriptor) {
+  struct statx status {};
+  statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  return combine_hashes(combine_hashes(status.stx_ino, status.stx_btime.tv_sec),
+                        status.stx_btime.tv_nsec);
 }
 
 HostLock::HostLock(FileDescriptor descriptor, Endpoint underlay, const std::string& memory_location)

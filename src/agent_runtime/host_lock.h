@@ -14,12 +14,16 @@ namespace blocknat::agent {
 
 /// The lock that a running agent holds, and the process nonces of its earlier holders. An agent
 /// that holds the lock, and has bound the underlay endpoint at which an earlier holder ran, has
-/// proved that holder dead (S7) once it has erased that holder's AgentMemory. Losing the file only
-/// loses the proof, so it is never synced.
+/// proved that holder dead (S7) once it has erased that holder's AgentMemory. Losing its contents
+/// only loses the proof, so it is never synced.
 class HostLock {
  public:
   /// Fails if another agent runs in `data_directory`.
   static Result<FileDescriptor> lock_directory(const std::filesystem::path& data_directory);
+
+  /// Returns a value that changes when the lock file is created anew. An agent whose data directory
+  /// was erased, as before it joins another cluster, thus resumes nothing.
+  static std::uint64_t identify_file(const FileDescriptor& descriptor);
 
   /// `descriptor` comes from lock_directory, in this process or before a live handover. The caller
   /// has bound `underlay`, and uses the memory at `memory_location`.

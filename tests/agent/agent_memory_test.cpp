@@ -108,6 +108,14 @@ TEST_P(AgentMemoryTest, CheckpointIsDiscardedOnlyIfManyResumptionsInARowDoNotEnd
   }
 }
 
+TEST_P(AgentMemoryTest, CheckpointOfAnotherDataDirectoryIsIgnored) {
+  ASSERT_TRUE(open_memory()->save_checkpoint(make_checkpoint(1)));
+  options_.owner_id = UINT64_MAX;
+  EXPECT_FALSE(open_memory()->load_checkpoint("host-0"));
+  ASSERT_TRUE(open_memory()->save_checkpoint(make_checkpoint(2)));
+  EXPECT_EQ(open_memory()->load_checkpoint("host-0").value().incarnation(), 2U);
+}
+
 TEST_P(AgentMemoryTest, SecondAgentGetsOtherMemory) {
   const auto first = open_memory();
   ASSERT_TRUE(first->save_checkpoint(make_checkpoint(1)));
