@@ -67,12 +67,13 @@ inflates every time below.
 | | 0.1.0 | Now |
 | --- | --- | --- |
 | Flows opened in the kernel, average host | 2.6% | All but each guest's first: 99.84% after 25 s |
-| Daemon CPU per connection there | 175 µs | 23 µs; 35 µs with the flow log and limits |
+| Daemon CPU per connection there | 175 µs | 15 and 23 µs; 35 µs with the flow log and limits |
 | Slowest TCP or UDP exchange during a reload, up to 3.3 million flows | | 5 ms, as without a reload |
 | Slowest ICMP echo during a reload: empty; 0.5 million; 3.3 million flows | 575 ms at 0.5 million | 28–42; 50–55; 69 and 410 ms |
 
 The daemon misses its target of 10 µs. Without a flow log, none of its wake-ups is for a connection: of about 75 a
 second, 40 answer the echoes of two borders that have no other host to ask, and 30 are probes and their timers.
+At 20, 500 and 2,000 connections a second it used 6.6 to 8.3, 7.6 and 11.1 ms a second.
 
 The pause of the user-space path misses its target of 20 ms. Starting the program takes 13 ms there, before
 it reads an option. Nothing in the agent is proportional to the tables; the likely remainder is execve
