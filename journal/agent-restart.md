@@ -71,6 +71,10 @@ inflates every time below.
 | Slowest TCP or UDP exchange during a reload, up to 3.3 million flows | | 5 ms, as without a reload |
 | Slowest ICMP echo during a reload: empty; 0.5 million; 3.3 million flows | 575 ms at 0.5 million | 28–42; 50–55; 69 and 410 ms |
 
+An agent that was killed and started 95 times in 25 s, at random moments and while one VM opened 200,000
+flows, kept its incarnation, and its neighbor lost none of 3,024 connections. A guest whose first packet
+comes while no agent runs has to wait for one, which learns its MAC address.
+
 The daemon misses its target of 10 µs. Without a flow log, none of its wake-ups is for a connection: of about 75 a
 second, 40 answer the echoes of two borders that have no other host to ask, and 30 are probes and their timers.
 At 20, 500 and 2,000 connections a second it used 6.6 to 8.3, 7.6 and 11.1 ms a second.

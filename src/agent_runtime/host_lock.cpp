@@ -25,7 +25,7 @@ Result<FileDescriptor> HostLock::lock_directory(const std::filesystem::path& dat
 }
 
 std::uint64_t HostLock::identify_file(const FileDescriptor& descriptor) {
-  struct statx status {};
+  struct statx status{};
   statx(descriptor.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
   return combine_hashes(combine_hashes(status.stx_ino, status.stx_btime.tv_sec),
                         status.stx_btime.tv_nsec);
