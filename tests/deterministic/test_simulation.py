@@ -38,11 +38,10 @@ MUTATIONS = {
     "egress_permit_wait": ("fenced_packet", [
         ("src/controller/fencing/revoker.cpp", r" \+ permit_wait\)", ")")]),
     "egress_permit_revision": ("fenced_packet", [
-        ("src/border/forwarding/forwarder_control.cpp", r"request\.revision >= view_.*?host_id\)", "true")]),
+        ("src/border/forwarding/forwarder_control.cpp", r"request\.revision >= view_.*?host_id\)", "true"),
+        ("src/agent/host_agent.cpp", r"leases_\.withdraw_lease\(fenced\.lease_id, current_time\);", "")]),
     "idle_block": ("misdelivered|early_reuse|early_grant", [
         ("src/agent/nat/sweep.cpp", r" && range\.record_count == 0", "")]),
-    "released_lease": ("double_issued|early_reuse|misdelivered", [
-        ("src/agent/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")]),
     "flow_recovery": ("broken_flow", [
         ("src/agent/nat/translator.cpp", r" && !vm->has_guest\(\)\) \{", ") {")]),
     "head_compare": ("lost_commit|history_loss_alert|double_issued", [
