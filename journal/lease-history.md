@@ -52,7 +52,8 @@ long lease; it was not built.
 
 With 3,000 hosts, 60,000 VMs and 501,000 leases at 16,000 changes a second, a full segment took 46.5 MB for
 2.27 million changes: 20.5 bytes each, the snapshot included. Zstandard at its default level on closed segments
-gives 16.0 MB, or 7.1 bytes. A columnar layout was not built: we estimate a floor of about 5 bytes for the block and its
+gives 16.0 MB, or 7.1 bytes. With the owners of per-VM leases, the same run gave 24.6 and 8.6 bytes.
+A columnar layout was not built: we estimate a floor of about 5 bytes for the block and its
 holder. Deleting by age was rejected, because one wrong clock would erase the history; the limit stays a size,
 and an alert projects how many days it holds.
 

@@ -22,6 +22,10 @@ same consent with no new state, and a move ends the flows today anyway.
 **Not limited.** A hypervisor can name any gateway for its VM. The guest's definition on that host is the only
 source of that choice, so a limit needs a per-host list of gateways, which no one has asked for yet.
 
+**Suspension.** `suspended` is set by a command and not by the manifest, because the hook's next `apply` would
+clear it. The hook also deletes a VM whose guest stops, so a reboot would have lifted it. Rejecting that deletion
+would fail the hook forever; the planner keeps the VM instead.
+
 **Expiry.** Daemons poll the controllers, so their certificates are observed. A client may be idle for a
 year, so the controllers save the newest expiry of each client name when they issue or see it, and merge
 each other's lists by maximum. Observation alone would forget an idle client at a restart, and would keep

@@ -30,6 +30,11 @@ std::uint64_t count_refusals(const proto::VmUsage& usage) {
   return total;
 }
 
+std::uint64_t rank_refusals(const proto::VmUsage& usage) {
+  constexpr std::uint64_t kRecentRank = std::uint64_t{1} << 63;
+  return count_refusals(usage) | (has_recent_refusal(usage) ? kRecentRank : 0);
+}
+
 std::uint64_t count_ports(const proto::VmUsage& usage) {
   return std::uint64_t{usage.live_flows()} + usage.held_tuples();
 }

@@ -14,6 +14,9 @@ bool has_recent_refusal(const proto::VmUsage& usage);
 
 std::uint64_t count_refusals(const proto::VmUsage& usage);
 
+/// Orders VMs by their refusals, with those that have a recent one above all others.
+std::uint64_t rank_refusals(const proto::VmUsage& usage);
+
 /// Returns the VM's live flows plus held tuples.
 std::uint64_t count_ports(const proto::VmUsage& usage);
 

@@ -26,12 +26,6 @@ std::uint64_t count_live_flows(const proto::VmUsage& usage) {
   return usage.live_flows();
 }
 
-/// Ranks the VMs that are being refused before those with older refusals.
-std::uint64_t rank_refusals(const proto::VmUsage& usage) {
-  constexpr std::uint64_t kRecentRank = std::uint64_t{1} << 63;
-  return count_refusals(usage) | (has_recent_refusal(usage) ? kRecentRank : 0);
-}
-
 std::string_view get_protocol_name(std::uint32_t protocol) {
   return protocol <= UINT8_MAX ? to_string(static_cast<IpProtocol>(protocol)) : "other";
 }

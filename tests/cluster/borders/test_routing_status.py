@@ -1,5 +1,6 @@
 """What status, diagnose and doctor say about real BGP and BFD sessions."""
 
+import json
 import re
 import shutil
 
@@ -8,6 +9,7 @@ import pytest
 from api_session import ApiSession
 from border_routing import BIRD, BIRD_DIRECTORY, ROUTER_CONFIG, make_border_config, start_bird
 from dev_cluster import wait_until
+from repository import BLOCKNAT
 
 pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
 BORDER_NAMES = ["border-0", "border-1", "border-2"]
@@ -45,6 +47,17 @@ class RoutedCluster:
     def run_doctor(self):
         return self.cluster.run_cli("doctor", "--config-directory", self.cluster.directory / "none", check=False)
 
+    def check_router_sessions(self):
+        """Returns the result and the detail of that check of `doctor` on border-0."""
+        nodes, directory = self.cluster.get_nodes(), self.cluster.directory
+        (directory / "border.conf").write_text(
+            f'controller = "{nodes["controller-0"]["address"]}"\nunderlay = "{nodes["border-0"]["address"]}"\n'
+            f'credentials = "{directory}/dev-cluster/credentials/border-0"\n')
+        output = self.cluster.run_in("border-0", BLOCKNAT, "doctor", "--config-directory", directory, "-o", "json",
+                                     check=False).stdout
+        [check] = [check for check in json.loads(output)["checks"] if check["check"] == "router sessions"]
+        return check["result"], check["detail"]
+
 
 @pytest.fixture
 def routed(create_cluster):
@@ -61,6 +74,8 @@ def routed(create_cluster):
 def test_unannounced_address_and_lost_sessions_are_outages(routed):
     assert routed.api.get("/v1/borders/border-0")["status"]["routing"]["announced_prefixes"] == ["203.0.113.0/24"]
     assert routed.run_doctor().returncode == 0
+    result, detail = routed.check_router_sessions()
+    assert result == "ok" and re.fullmatch(r"established; detection time \d+ms", detail)
     assert "No problem found" in routed.cluster.run_cli("diagnose", "vm", "vm-2").stdout
 
     result = routed.api.update_resource("/v1/gateways/blog", addresses=["198.18.0.1"])
@@ -91,6 +106,7 @@ def test_doctor_fails_if_the_router_would_detect_a_silent_border_too_late(routed
                and len(alerts) == 1, timeout=40)
     result = routed.run_doctor()
     assert result.returncode == 1 and "SlowFailureDetection" in result.stdout
+    wait_until(lambda: (check := routed.check_router_sessions())[0] == "failed" and expected_cause in check[1])
     multiplier = int(re.search(r"(?:MULTIPLIER =|multiplier) (\d);", (BIRD_DIRECTORY / "blocknat.conf").read_text())[1])
     wait_until(lambda: routed.cluster.get_metric("controller-0", "blocknat_cluster_border_detection_time_seconds",
                                                  border="border-0") == (0.75 * multiplier if router_bfd else 9))

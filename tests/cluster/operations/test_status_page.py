@@ -107,6 +107,28 @@ def test_page_names_inactive_addresses_and_stays_usable_with_a_large_gateway(clu
     assert browser.get_log("browser") == []
 
 
+def test_page_shows_each_alert_while_it_lasts(cluster, ui_endpoint, browser):
+    def run_on_nodes(prefix, *command):
+        for name in (name for name in cluster.get_nodes() if name.startswith(prefix)):
+            cluster.run_cli("dev", command[0], name, *command[1:])
+
+    browser.get(f"http://{ui_endpoint}/")
+    cluster.run_cli("apply", "-f", "-", input="settings: {host_timeout: 3s}")
+    run_on_nodes("border", "exec", "--", "sysctl", "net.ipv4.ip_forward=0")
+    wait_for_text(browser, "alerts", r"(?s)NoHealthyBorder: tenants cannot connect.*BorderDegraded: border-0")
+    wait_for_text(browser, "borders", r"border-0\s+not forwarding")
+    run_on_nodes("border", "exec", "--", "sysctl", "net.ipv4.ip_forward=1")
+    run_on_nodes("host", "pause")
+    wait_for_text(browser, "alerts", "RevocationSuspended")
+    run_on_nodes("host", "resume")
+    wait_for_text(browser, "alerts", "^$")
+
+    for name in "border-1", "border-2":  # A fence never skips more than a third of the borders.
+        cluster.run_cli("dev", "kill", name)
+    cluster.run_cli("delete", "border", "border-1")
+    wait_for_text(browser, "alerts", "FenceBlocked: .* waiting for border-1")
+
+
 def test_controller_serves_the_page_and_the_proxy_serves_nothing_else(cluster, ui_endpoint):
     connection = ApiSession(cluster, "viewer").connection
     connection.request("GET", "/")
