@@ -63,6 +63,11 @@ class Machine:
                                         "--config", self.config_directory / f"{role}.conf", *arguments],
                                        cwd="/", stderr=stderr)
 
+    def is_api_listening(self):
+        assert self.daemon.poll() is None, f"the controller exited with status {self.daemon.returncode}"
+        with socket.socket() as probe:
+            return probe.connect_ex((self.address, 7401)) == 0
+
     def kill_daemon(self):
         if self.daemon:
             self.daemon.kill()
@@ -102,8 +107,8 @@ class InstalledCluster:
         tokens = self.admin.get_json("cluster", "init", "--name", "controller-0", "--member", members,
                                      *self.admin.layout)["tokens"]
         self.admin.start_daemon("controller", *controller_arguments)
+        wait_until(self.admin.is_api_listening, timeout=60)
         for machine, token in zip(self.controllers[1:], tokens.values()):
-            self.admin.run_cli("certificate", "list-revoked")  # Retries until the API listens.
             machine.join(token)
             machine.start_daemon("controller", *controller_arguments)
         self.wait_until_healthy()
