@@ -65,7 +65,8 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
     resolver_end_time_ = current_time + kResolverRetention;
   }
   const std::uint32_t used_count = std::max(census.tuple_count, census.busy_count);
-  const bool is_active = used_count != 0 || trend_events_.get_count() >= 0.5;
+  const RecentCount& recent_events = pool.is_under_pressure ? burst_events_ : trend_events_;
+  const bool is_active = used_count != 0 || recent_events.get_count() >= 0.5;
   const double burst_count = burst_events_.get_count();
   const auto burst = static_cast<std::uint32_t>(kBurstFactor * burst_count);
   const std::uint32_t burst_headroom = is_active ? kMinHeadroom + burst : 0;
