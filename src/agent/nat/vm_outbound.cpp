@@ -1,5 +1,7 @@
 // The methods of Vm that translate, queue or refuse the guest's packets.
 
+#include <numeric>
+
 #include "agent/flow/identification.h"
 #include "agent/nat/error_replies.h"
 #include "agent/nat/packet_rewrite.h"
@@ -134,11 +136,16 @@ flow::OpenResult Vm::search_all_ports(flow::Context& context) {
     return search.result;
   }
   search.sufficient_rating = flow::kUnusable + 1;
-  search.first_position %= search.port_count;
+  // TCP reaches the oldest tuple by going in turn. Other flows fill the VM's older ranges, which a
+  // search in turn would have to cross.
+  std::uint64_t stride = context.key.protocol == IpProtocol::Tcp ? 1 : search.port_count * 0.618;
+  while (std::gcd(stride, search.port_count) != 1) {
+    ++stride;
+  }
   std::uint32_t count = 0;
   while (count < search.port_count &&
-         flow::try_port(&context, &search, (search.first_position + count) % search.port_count) ==
-             0) {
+         flow::try_port(&context, &search,
+                        (search.first_position + count * stride) % search.port_count) == 0) {
     ++count;
   }
   search_time_ = std::max(search_time_, host_.current_time) + count * kSearchIntervalPerPort;
