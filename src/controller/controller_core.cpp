@@ -67,7 +67,7 @@ MonotonicTime ControllerCore::get_next_deadline() const {
 void ControllerCore::handle_tick() {
   tick_time_ = current_time_ + kTickInterval;
   peers_.request_broadcast();
-  agent_publisher_.check_pools();
+  agent_publisher_.check_pools(current_time_);
   borders_.remove_departed_borders(log_.get_head_state(), current_time_);
   hosts_.remove_undeclared_hosts(log_.get_head_state().get_resources());
   if (leader_) {

@@ -55,6 +55,12 @@ void ControllerCore::record_heartbeat(HostId host_id, const proto::AgentReport& 
   if (report.statistics().size() <= kMaxStatisticsBytes) {
     heartbeat.set_statistics(report.statistics());
   }
+  for (const proto::BlockDemand& demand : report.demands()) {
+    if (heartbeat.contended_demands_size() < kMaxDemandsPerRequest &&
+        agent_publisher_.get_views().record_demand(host_id, demand, current_time_)) {
+      *heartbeat.add_contended_demands() = demand;
+    }
+  }
   const bool should_relay = hosts_.claim_relay(heartbeat, current_time_);
   hosts_.record_heartbeat(heartbeat, current_time_);
   if (!should_relay) {
@@ -102,6 +108,9 @@ void ControllerCore::handle_peer_message(const std::string& peer_name, proto::Pe
   append_pushed_entries(message);
   for (const proto::HostHeartbeat& heartbeat : message.host_heartbeats()) {
     hosts_.record_heartbeat(heartbeat, current_time);
+    for (const proto::BlockDemand& demand : heartbeat.contended_demands()) {
+      agent_publisher_.get_views().record_demand(HostId(heartbeat.host_id()), demand, current_time);
+    }
   }
   for (proto::CommandResult& result : *message.mutable_command_results()) {
     commands_.handle_result(std::move(result));

@@ -135,14 +135,12 @@ bool ClusterState::can_reassign_address(const AddressBlocks& blocks, bool is_rem
          });
 }
 
-bool ClusterState::ends_quarantine_early(const Block& block) const {
-  // Without a holder, the flows may be those of a lost history or of another gateway.
-  return has_feature(get_enabled_features(), Feature::EarlyReclaim) && block.host_id.is_valid();
-}
-
 Duration ClusterState::get_quarantine_duration(BlockKey key) const {
   const AddressBlocks& blocks = *leases_.find_address(key.address);
-  return ends_quarantine_early(*leases_.find_block(key)) ? blocks.reuse_delay : blocks.quarantine;
+  // Without a holder, the flows may be those of a lost history or of another gateway.
+  const bool ends_early = has_feature(get_enabled_features(), Feature::EarlyReclaim) &&
+                          leases_.find_block(key)->host_id.is_valid();
+  return ends_early ? blocks.reuse_delay : blocks.quarantine;
 }
 
 void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change_set,
@@ -220,6 +218,10 @@ Status ClusterState::apply_assignment(const proto::AddressAssignment& assignment
     previous_block_size = previous->block_size;
     previous_quarantine = previous->quarantine;
     quarantined_keys = free_quarantined_blocks(*previous, changes);
+    if (has_feature(get_enabled_features(), Feature::EarlyReclaim)) {
+      // The next gateway does not know this one's timeouts.
+      leases_.extend_probation(address, previous->get_skipped_quarantine());
+    }
   }
   BLOCKNAT_RETURN_IF_ERROR(
       leases_.assign_address(address, GatewayId(assignment.gateway_id()), assignment.block_size()));
@@ -302,9 +304,7 @@ Status ClusterState::change_block_state(BlockKey key, BlockState state, StateCha
   std::optional<Duration> probation;
   if (const Block* block = leases_.find_block(key);
       block != nullptr && (needs_probation || block->state != BlockState::Leased)) {
-    const AddressBlocks& blocks = *leases_.find_address(key.address);
-    const bool is_early = block->state == BlockState::Quarantined && ends_quarantine_early(*block);
-    probation = is_early ? blocks.get_early_probation() : blocks.reuse_delay;
+    probation = leases_.find_address(key.address)->reuse_delay;
   }
   return leases_.change_block_state(key, state, probation);
 }

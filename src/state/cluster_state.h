@@ -126,7 +126,6 @@ class ClusterState {
   void apply_revoke_all(const proto::RevokeAll& revoke_all, StateChanges& changes);
   Status change_block_state(BlockKey key, BlockState state, StateChanges* changes,
                             bool needs_probation = false);
-  bool ends_quarantine_early(const Block& block) const;
   /// Adds the block's transition to `changes`, which may be null. The default `previous_state` is
   /// the current one.
   void record_block_change(BlockKey key, std::optional<BlockState> previous_state, BlockState state,

@@ -57,8 +57,8 @@ struct AddressBlocks {
   bool has_moved_quarantine = false;
   BlockArray blocks;
 
-  /// Returns the probation that covers the rest of `quarantine` after only `reuse_delay` of it.
-  Duration get_early_probation() const { return std::max(reuse_delay, quarantine - reuse_delay); }
+  /// Returns the part of `quarantine` that is left when a block is freed after `reuse_delay`.
+  Duration get_skipped_quarantine() const { return quarantine - reuse_delay; }
   BlockKey get_key(std::size_t block_index) const {
     return {.address = address,
             .first_port = static_cast<std::uint16_t>(kFirstLeasedPort + block_index * block_size)};
@@ -138,6 +138,10 @@ class LeaseMap {
   /// Moves `address` to a gateway, or removes it if `gateway_id` is invalid. Fails unless all of
   /// its blocks are free.
   Status assign_address(Ipv4Address address, GatewayId gateway_id, std::uint32_t block_size);
+  /// Lengthens the probation of the ports of `address` that need one to at least `duration`.
+  void extend_probation(Ipv4Address address, Duration duration) {
+    probations_.extend_duration(address, duration);
+  }
   void update_delays(Ipv4Address address, Duration quarantine, Duration reuse_delay);
   /// Quarantines the blocks of a newly assigned address that overlap `ports`, which the previous
   /// gateway had quarantined for `quarantine`. Returns those that were free.

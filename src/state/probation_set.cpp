@@ -70,6 +70,12 @@ void ProbationSet::insert_ports(Endpoint first_endpoint, std::uint32_t port_coun
   entry.bitmap[first_endpoint.port / kPortsPerWord] |= make_mask(first_endpoint.port, port_count);
 }
 
+void ProbationSet::extend_duration(Ipv4Address address, Duration duration) {
+  if (const auto entry = entries_.find(address); entry != entries_.end()) {
+    entry->second.duration = std::max(entry->second.duration, duration);
+  }
+}
+
 void ProbationSet::erase_ports(Endpoint first_endpoint, std::uint32_t port_count) {
   const auto entry = entries_.find(first_endpoint.address);
   if (entry == entries_.end()) {

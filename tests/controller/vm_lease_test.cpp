@@ -134,6 +134,21 @@ TEST_F(VmLeaseTest, TwoHeavyVmsOfOneHostGetEqualSharesAndALightOneIsServed) {
   EXPECT_EQ(list_active_leases(2).size(), 5);
 }
 
+TEST_F(VmLeaseTest, DeniedVmOfAnotherControllerRecallsItsFairShareInTwoRoundsAndThenYieldsIt) {
+  request_blocks({5000});
+  agents[1].request_blocks(kShopId, 5000);
+  for (int round = 0; round < 2; ++round) {
+    run_for(1500ms);
+    follow_recalls();
+  }
+  run_for(500ms);
+  EXPECT_NEAR(agents[0].get_lease_count(), 432, 2);
+  EXPECT_NEAR(agents[1].get_lease_count(), 432, 2);
+  agents[1].release_all_leases();
+  run_for(6s);
+  EXPECT_GT(agents[0].get_lease_count(), 860);
+}
+
 TEST_F(VmLeaseTest, OldAgentGetsSharedBlocksAndLimitsPerGateway) {
   old_nodes.insert("host-0");
   add_vms(1);
@@ -251,10 +266,15 @@ TEST_F(VmLeaseTest, FencedBlockServesTcpAfterReuseDelayAndUdpAfterTheWholeQuaran
   EXPECT_EQ(get_leases().get_revoked_count(), 10);
   run_for(500ms);
   EXPECT_EQ(get_leases().get_revoked_count(), 0);
-  request_blocks();
-  const proto::Lease lease = agents[0].view.get_leases().rbegin()->second;
-  EXPECT_TRUE(lease.needs_probation());
-  EXPECT_EQ(lease.probation_ms() * 1ms, kQuarantine - kReuseDelay);
+  const auto request_probation = [&](std::uint32_t block_count) {
+    request_blocks({block_count});
+    return agents[0].view.get_leases().rbegin()->second.probation_ms() * 1ms;
+  };
+  const Duration probation = request_probation(1);
+  EXPECT_GT(probation, kQuarantine - kReuseDelay - 400ms);
+  EXPECT_LE(probation, kQuarantine - kReuseDelay);
+  run_for(kQuarantine);
+  EXPECT_EQ(request_probation(6), kReuseDelay);
 }
 
 TEST_F(VmLeaseTest, MovedAddressServesItsNewGatewayExceptForTheQuarantinedPorts) {

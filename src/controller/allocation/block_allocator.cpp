@@ -70,6 +70,16 @@ std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
   return context_ ? controller::find_block_limit(*context_) : std::nullopt;
 }
 
+proto::BlockDemand BlockAllocator::limit_demand(proto::BlockDemand demand) const {
+  if (const auto limit = context_ ? find_fair_limit(*context_) : std::nullopt) {
+    // A revoked floor can be replaced, and a VM without a lease gets a slice.
+    const std::uint32_t max_count = std::max({*limit, context_->share.floor_blocks, 1U});
+    demand.set_desired_blocks(std::min(demand.desired_blocks(), max_count));
+    demand.set_required_blocks(std::min(demand.required_blocks(), max_count));
+  }
+  return demand;
+}
+
 proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::uint32_t max_count,
                                         Random& random) const {
   proto::Grant grant;

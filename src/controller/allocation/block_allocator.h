@@ -19,6 +19,8 @@ class BlockAllocator {
   bool can_grant_required_block() const;
   /// Returns the number of leases to which the holder must drain, if it has more.
   std::optional<std::uint32_t> find_block_limit() const;
+  /// Returns `demand`, lowered to the holder's fair share if the pool's budget is used up.
+  proto::BlockDemand limit_demand(proto::BlockDemand demand) const;
 
   /// Selects at most `max_count` blocks toward `demand`. A grant of a slice or of reissued blocks
   /// has no others, so a further call may select more.

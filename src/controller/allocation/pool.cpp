@@ -72,11 +72,20 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
   status_.reserved_blocks += host.get_reserved_blocks();
 }
 
+void Pool::set_claim(VmId vm_id, std::uint32_t claimed_excess) {
+  if (const auto vm = vms_.find(vm_id); vm != vms_.end() && vm->second.is_declared) {
+    count_excess(vm->second.blocks, -1);
+    vm->second.blocks.claimed_excess = claimed_excess;
+    count_excess(vm->second.blocks, 1);
+  }
+}
+
 void Pool::count_excess(const Share& share, int delta) {
-  const std::uint32_t excess_count = share.get_excess_blocks();
+  const std::uint32_t excess_count = std::max(share.get_excess_blocks(), share.claimed_excess);
   if (excess_count == 0) {
     return;
   }
+  status_.claimed_blocks += std::int64_t{delta} * (excess_count - share.get_excess_blocks());
   std::uint32_t& holder_count = excess_histogram_[excess_count];
   holder_count += delta;
   if (holder_count == 0) {

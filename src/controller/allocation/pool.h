@@ -39,6 +39,8 @@ class Pool {
   void add_address(Ipv4Address address, std::uint32_t block_count);
   /// Moves `delta` blocks from free to `state`, or back if it is negative.
   void count_blocks(HostId host_id, const LeaseOwners& owners, BlockState state, int delta);
+  /// Sets Share::claimed_excess of a VM, if the pool has it.
+  void set_claim(VmId vm_id, std::uint32_t claimed_excess);
 
   const PoolStatus& get_status() const { return status_; }
   std::uint32_t get_block_size() const { return block_size_; }

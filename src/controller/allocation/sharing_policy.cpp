@@ -41,6 +41,10 @@ bool has_free_fraction(const PoolStatus& pool, std::uint32_t divisor) {
   return count_free_shared_blocks(pool) > count_shared_blocks(pool) / divisor;
 }
 
+bool has_unclaimed_fraction(const PoolStatus& pool, std::uint32_t divisor) {
+  return count_free_shared_blocks(pool) > pool.claimed_blocks + count_shared_blocks(pool) / divisor;
+}
+
 bool can_borrow_block(const SharingContext& context) {
   const std::uint32_t reserve_count = count_reserve_blocks(context.pool);
   const std::uint32_t used_reserve_count =
@@ -57,7 +61,7 @@ bool can_grant_spare_block(const PoolStatus& pool, std::uint32_t spare_count) {
 }
 
 bool is_budget_used(const PoolStatus& pool) {
-  return !has_free_fraction(pool, kReserveDivisor);
+  return !has_unclaimed_fraction(pool, kReserveDivisor);
 }
 
 }  // namespace
@@ -124,7 +128,7 @@ bool should_grant_block(const SharingContext& context, const proto::BlockDemand&
          can_grant_spare_block(context.pool, leased_count - required_count);
 }
 
-std::optional<std::uint32_t> find_block_limit(const SharingContext& context) {
+std::optional<std::uint32_t> find_fair_limit(const SharingContext& context) {
   const auto& [pool, share, fair_excess, slice_count] = context;
   if (!fair_excess) {
     return std::nullopt;
@@ -132,18 +136,20 @@ std::optional<std::uint32_t> find_block_limit(const SharingContext& context) {
   // A light holder keeps the block that it was just granted, unless a floor lacks one.
   const std::uint32_t light_excess =
       compute_light_excess(pool) + (pool.free_blocks >= pool.reserved_blocks);
-  const std::uint32_t block_limit =
-      share.floor_blocks +
-      subtract_saturating(std::max(*fair_excess, light_excess), share.revoked_blocks);
-  return share.leased_blocks > block_limit ? std::optional(block_limit + slice_count)
-                                           : std::nullopt;
+  return share.floor_blocks + slice_count +
+         subtract_saturating(std::max(*fair_excess, light_excess), share.revoked_blocks);
+}
+
+std::optional<std::uint32_t> find_block_limit(const SharingContext& context) {
+  const std::optional<std::uint32_t> limit = find_fair_limit(context);
+  return limit && context.count_leases() > *limit ? limit : std::nullopt;
 }
 
 PoolPressure get_pool_pressure(const PoolStatus& pool) {
   if (count_free_shared_blocks(pool) == 0) {
     return PoolPressure::Exhausted;
   }
-  return has_free_fraction(pool, kPressureDivisor) && !pool.is_oversubscribed
+  return has_unclaimed_fraction(pool, kPressureDivisor) && !pool.is_oversubscribed
              ? PoolPressure::None
              : PoolPressure::Recall;
 }

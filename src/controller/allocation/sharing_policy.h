@@ -20,6 +20,8 @@ struct Share {
   std::uint32_t leased_blocks = 0;
   /// They count against the holder, so that a host in a crash loop cannot drain the pool.
   std::uint32_t revoked_blocks = 0;
+  /// The excess blocks that a VM is assumed to need after a denial, or 0: see PoolIndex.
+  std::uint32_t claimed_excess = 0;
 
   /// Returns the free blocks that the pool reserves for this floor.
   std::uint32_t get_reserved_blocks() const {
@@ -31,7 +33,7 @@ struct Share {
   }
 };
 
-/// The number of holders with each nonzero count of excess blocks.
+/// The number of holders with each nonzero count of excess blocks, held or claimed.
 using ExcessHistogram = boost::container::flat_map<std::uint32_t, std::uint32_t>;
 
 enum class PoolPressure { None, Recall, Exhausted };
@@ -61,6 +63,9 @@ struct SharingContext {
 bool can_grant_required_block(const SharingContext& context);
 /// Returns whether the holder should get one more block toward `demand`.
 bool should_grant_block(const SharingContext& context, const proto::BlockDemand& demand);
+/// Returns the number of leases that the holder may keep, or nothing while the budget is not used
+/// up.
+std::optional<std::uint32_t> find_fair_limit(const SharingContext& context);
 /// Returns the number of leases to which the holder must drain, if it has more.
 std::optional<std::uint32_t> find_block_limit(const SharingContext& context);
 /// The hosts of a gateway are updated when this value changes.

@@ -59,6 +59,8 @@ struct PoolStatus {
   std::uint32_t floor_blocks = 0;
   /// The part of `floor_blocks` that is not leased or revoked.
   std::uint32_t reserved_blocks = 0;
+  /// The blocks that denied VMs are assumed to need beyond those that they have.
+  std::uint64_t claimed_blocks = 0;
   /// The floor in force, from the declared addresses.
   std::uint32_t floor_ports_per_vm = 0;
   std::uint32_t host_count = 0;

@@ -11,7 +11,6 @@ namespace {
 constexpr std::uint32_t kMaxGrantsPerDemand = 512;
 constexpr std::uint32_t kMaxGrantsPerRequest = 2048;
 constexpr int kMaxReleasesPerRequest = 2048;
-constexpr int kMaxDemandsPerRequest = 1024;
 
 /// S0: the compare-and-swap on the incarnation.
 bool can_register(const Incarnation& incarnation, const proto::AgentReport& report) {
@@ -124,10 +123,11 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
     }
     for (const proto::BlockDemand& demand : report.demands()) {
       const Pool& pool = views.get_pool(GatewayId(demand.gateway_id()));
+      const BlockAllocator allocator = make_allocator(revealed_state, pool, host_id, demand);
       if (extract.demands_size() < kMaxDemandsPerRequest &&
-          (!extract.released_leases().empty() ||
-           make_allocator(revealed_state, pool, host_id, demand).can_grant_toward(demand))) {
-        *extract.add_demands() = demand;
+          (!extract.released_leases().empty() || allocator.can_grant_toward(demand))) {
+        // The leader's own pools have no claims.
+        *extract.add_demands() = allocator.limit_demand(demand);
       }
     }
   }

@@ -9,6 +9,8 @@
 
 namespace blocknat::controller {
 
+inline constexpr int kMaxDemandsPerRequest = 1024;
+
 /// Returns the part of `report` that needs the leader, judging by the revealed state. An agent
 /// repeats its report, so a request that is omitted on stale state is only delayed.
 std::optional<proto::HostRequest> extract_host_request(const ClusterState& revealed_state,

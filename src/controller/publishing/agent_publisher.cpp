@@ -90,9 +90,9 @@ bool AgentPublisher::send_query(HostId host_id, const proto::AgentQuery& query) 
   return is_sent;
 }
 
-void AgentPublisher::check_pools() {
+void AgentPublisher::check_pools(MonotonicTime current_time) {
   std::vector<HostId> host_ids;
-  views_.collect_pool_changes(host_ids);
+  views_.collect_pool_changes(current_time, host_ids);
   queue_hosts(host_ids);
 }
 

@@ -36,7 +36,7 @@ class AgentPublisher : public StateObserver {
   bool send_query(HostId host_id, const proto::AgentQuery& query);
 
   /// Queues updates for the hosts whose pools have crossed a threshold.
-  void check_pools();
+  void check_pools(MonotonicTime current_time);
   void publish_updates(const ServingStatus& status, MonotonicTime current_time);
   bool has_pending_updates() const { return !update_queue_.empty() || !resync_queue_.empty(); }
 

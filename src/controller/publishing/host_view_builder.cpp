@@ -16,8 +16,9 @@ std::uint64_t hash_version(std::uint64_t digest, const Resource& resource) {
   return combine_hashes(combine_hashes(digest, resource.uid()), resource.generation());
 }
 
-void add_lease(const LeaseMap& leases, const HostBlock& block, proto::Lease::State state,
-               proto::AgentUpdate& update) {
+void add_lease(const ClusterState& cluster, const ProbationClock& clock, const HostBlock& block,
+               proto::Lease::State state, proto::AgentUpdate& update) {
+  const LeaseMap& leases = cluster.get_leases();
   const AddressBlocks& address = *leases.find_address(block.key.address);
   proto::Lease& lease = *update.add_leases();
   lease.set_lease_id(block.lease_id.get_value());
@@ -29,7 +30,7 @@ void add_lease(const LeaseMap& leases, const HostBlock& block, proto::Lease::Sta
   append_owners(leases.get_owners(block), *lease.mutable_vm_ids());
   lease.set_needs_probation(leases.needs_probation(block.key, address.block_size));
   if (lease.needs_probation()) {
-    lease.set_probation_ms(to_milliseconds(leases.get_probation_duration(block.key.address)));
+    lease.set_probation_ms(to_milliseconds(clock.compute_probation(cluster, address)));
   }
 }
 
@@ -74,6 +75,7 @@ void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) const {
 bool HostViewBuilder::apply_changes(const StateChanges& changes,
                                     std::vector<HostId>& changed_hosts) {
   pools_.apply_changes(changes);
+  probation_clock_.apply_changes(changes);
   changed_pools_.insert(changes.gateways.begin(), changes.gateways.end());
   changed_pools_.insert(changes.vm_gateways.begin(), changes.vm_gateways.end());
   for (const BlockChange& change : changes.blocks) {
@@ -100,7 +102,23 @@ bool HostViewBuilder::apply_changes(const StateChanges& changes,
   return false;
 }
 
-void HostViewBuilder::collect_pool_changes(std::vector<HostId>& changed_hosts) {
+bool HostViewBuilder::record_demand(HostId host_id, const proto::BlockDemand& demand,
+                                    MonotonicTime current_time) {
+  const GatewayId gateway_id(demand.gateway_id());
+  if (demand.vm_id() == 0 || !is_under_pressure(gateway_id)) {
+    return false;
+  }
+  pools_.record_demand(host_id, demand, current_time);
+  changed_pools_.insert(gateway_id);
+  return true;
+}
+
+void HostViewBuilder::collect_pool_changes(MonotonicTime current_time,
+                                           std::vector<HostId>& changed_hosts) {
+  probation_clock_.advance_time(current_time);
+  for (const GatewayId gateway_id : pools_.expire_claims(current_time)) {
+    changed_pools_.insert(gateway_id);
+  }
   for (const GatewayId gateway_id : changed_pools_) {
     const Pool& pool = get_pool(gateway_id);
     if (pool.get_status().host_count == 0) {
@@ -234,7 +252,7 @@ void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
       ++previous;
     }
     if (!is_known) {
-      add_lease(state_.get_leases(), block, state, update);
+      add_lease(state_, probation_clock_, block, state, update);
     }
   });
   for (; previous != previous_leases.end(); ++previous) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "controller/allocation/pool_index.h"
+#include "controller/publishing/probation_clock.h"
 #include "protocol/control.pb.h"
 
 namespace blocknat::controller {
@@ -32,7 +33,9 @@ class HostViewBuilder {
   /// returns true instead if that is all of them.
   bool apply_changes(const StateChanges& changes, std::vector<HostId>& changed_hosts);
   /// Appends the hosts of the gateways whose floor or pressure has changed since the last call.
-  void collect_pool_changes(std::vector<HostId>& changed_hosts);
+  void collect_pool_changes(MonotonicTime current_time, std::vector<HostId>& changed_hosts);
+  /// Notes a host's unsatisfied demand for the fair shares. Returns false if it cannot affect them.
+  bool record_demand(HostId host_id, const proto::BlockDemand& demand, MonotonicTime current_time);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
   /// Limits are per VM if the agent `supports_vm_leases`, and otherwise per gateway.
@@ -72,6 +75,7 @@ class HostViewBuilder {
 
   const ClusterState& state_;
   PoolIndex pools_;
+  ProbationClock probation_clock_;
   boost::unordered_flat_map<HostId, ConfigSummary> summaries_;
   boost::unordered_flat_map<GatewayId, PublishedPool> published_pools_;
   boost::unordered_flat_set<GatewayId> changed_pools_;
