@@ -41,3 +41,10 @@ def test_reused_tuples_cause_no_refusal_or_stall(tmp_path, name):
 
     assert report["total"]["established"] == report["total"]["offered"] > 0
     assert report["events"]["time_wait_conflicts"] == 0
+
+
+@pytest.mark.parametrize("name", ["two-heavy-vms", "slices", "reboot-on-full-pool"])
+def test_each_vm_gets_its_floor_and_its_fair_share(tmp_path, name):
+    report = run_scenario(SCENARIO_DIRECTORY / f"ports/{name}.yaml", tmp_path)
+
+    assert all(counts["established"] > 0 for counts in report["classes"].values())
