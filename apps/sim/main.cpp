@@ -61,6 +61,8 @@ void add_path_options(CLI::App& command, RunOptions& options) {
                     "Carry packets in UDP datagrams, or on network devices (needs root)");
   add_choice_option(command, "--nat", settings.nat, kNatNames,
                     "Run another NAT, or none, on the same devices for comparison");
+  command.add_option("--egress", settings.egress, "Replace the scenario's egress setting")
+      ->check(CLI::IsMember({"tunnel", "direct"}));
   command
       .add_option("--daemon-directory", settings.daemon_directory,
                   "Run the daemons in this directory, such as those of another release")

@@ -28,6 +28,10 @@ Status check_packet_path(const RunSettings& settings) {
     return make_error("--nat={} requires --packet-path=tap on one machine",
                       kNatNames[static_cast<int>(settings.nat)]);
   }
+  if (settings.egress == "direct" &&
+      (!settings.uses_namespaces() || settings.nat != NatKind::Blocknat)) {
+    return make_error("--egress=direct requires --packet-path=tap and --nat=blocknat");
+  }
   if (settings.uses_namespaces() && settings.hosts_per_process != 1) {
     return make_error("--packet-path={} requires --hosts-per-process=1", path_name);
   }

@@ -1,4 +1,4 @@
-"""Compares this version, release 0.1.0 and nftables on TAP devices. See docs/performance/paths.md."""
+"""Compares both egress modes, release 0.1.0 and nftables on TAP devices. See docs/performance/paths.md."""
 
 import argparse
 import collections
@@ -9,19 +9,21 @@ from pathlib import Path
 
 from bench.simulator import SCENARIO_DIRECTORY, Document, read_scenario, run_scenario
 
-CURRENT_SYSTEM = "this version"
 REFERENCE_SYSTEM = "0.1.0"
-PEER_ARGUMENTS = {
+ARGUMENTS_BY_SYSTEM: dict[str, list[str]] = {
+    "direct egress": ["--egress=direct"],
+    "tunnel": [],
+    REFERENCE_SYSTEM: [],
     "nftables": ["--nat=nftables"],
     "nftables+VXLAN": ["--nat=nftables-vxlan"],
     "no NAT": ["--nat=none"],
 }
-SYSTEMS = [CURRENT_SYSTEM, REFERENCE_SYSTEM, *PEER_ARGUMENTS]
+SYSTEMS = list(ARGUMENTS_BY_SYSTEM)
 # Long intervals give each thread the batches of a saturated core, at a rate that no system fails to carry.
 COST_ARGUMENTS = ["--batch-interval=3ms", "--interrupt-interval=2ms"]
 LATENCY_ARGUMENTS = ["--batch-interval=0s", "--interrupt-interval=0s", "--rate-scale=0.1"]
 # The warm-up and the measured time with --short.
-SHORT_COST_TIMES = {"warmup": "4s", "duration": "4s"}
+SHORT_COST_TIMES = {"warmup": "4s", "duration": "3s"}
 SHORT_LATENCY_TIMES = {"warmup": "1s", "duration": "2s"}
 RATE_ROWS = {
     "Connections/s per core, hypervisor": ["agent"],
@@ -51,6 +53,8 @@ def compute_cost_figures(report: Document) -> Figures:
         **{name: connection_count / sum(cpu_seconds[kind] for kind in kinds) for name, kinds in RATE_ROWS.items()},
         **{f"µs per connection, {part}": 1e6 * max(seconds, 0) / connection_count
            for part, seconds in seconds_by_part.items()},
+        "Direct packets, %": 100 * report["direct_packets"] / (
+            report["direct_packets"] + sum(border["outbound"] for border in report["border_packets"])),
         "Retransmissions": report["events"]["retransmissions"],
     }
 
@@ -62,7 +66,7 @@ def compute_latency_figures(report: Document) -> Figures:
 def list_system_arguments(system: str, options: argparse.Namespace) -> list[str]:
     if system == REFERENCE_SYSTEM:
         return [f"--daemon-directory={options.reference_directory}"]
-    return PEER_ARGUMENTS.get(system, [])
+    return ARGUMENTS_BY_SYSTEM[system]
 
 
 def measure_systems(options: argparse.Namespace) -> Table:
@@ -96,11 +100,11 @@ def print_table(table: Table, systems: list[str]) -> None:
     for name, row in sorted(table.items(), key=lambda item: item[0] in RATE_ROWS):
         digit_count = 1 if name.startswith("µs") else 0
         print(f"| {name} |", " | ".join(format_cell(row[system], digit_count) for system in systems), "|")
-    if CURRENT_SYSTEM in systems:
+    if REFERENCE_SYSTEM in systems:
         for name in RATE_ROWS:
-            medians = [statistics.median(table[name][system]) for system in systems]
-            ratios = (f"{statistics.median(table[name][CURRENT_SYSTEM]) / median:.2f}x" for median in medians)
-            print(f"| Ratio of {CURRENT_SYSTEM}, {name.split(', ')[1]} |", " | ".join(ratios), "|")
+            reference_rate = statistics.median(table[name][REFERENCE_SYSTEM])
+            ratios = (f"{statistics.median(table[name][system]) / reference_rate:.2f}x" for system in systems)
+            print(f"| Ratio to {REFERENCE_SYSTEM}, {name.split(', ')[1]} |", " | ".join(ratios), "|")
 
 
 def main() -> None:
@@ -109,7 +113,7 @@ def main() -> None:
     parser.add_argument("--scenario", type=Path, default=SCENARIO_DIRECTORY / "speed/busy-host.yaml")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--short", action="store_true", help="finish in about 4 minutes instead of 12")
+    parser.add_argument("--short", action="store_true", help="finish in under 5 minutes instead of 14")
     options = parser.parse_args()
     print_table(measure_systems(options), options.systems)
 

@@ -100,6 +100,7 @@ void assign_local_addresses(const RunSettings& settings, const Plan& plan, Layou
   };
   layout.coordinator = {get_address(AddressGroup::Launcher, 0), kCoordinatorPort};
   layout.fabric_address = layout.coordinator.address;
+  layout.egress_ports = {{{layout.fabric_address, kLinkPort}}};
   assign_nodes(layout.controllers, AddressGroup::Controller);
   assign_nodes(layout.borders, AddressGroup::Border);
   assign_nodes(layout.agents, AddressGroup::Host);
@@ -208,6 +209,7 @@ Status assign_rack_addresses(const RunSettings& settings, Layout& layout) {
     for (std::size_t machine = 0; machine < machines.size(); ++machine) {
       Ipv4Address address(machines[machine]);
       replace_address(address);
+      layout.egress_ports.push_back({{address, kLinkPort}, machine == settings.machine_index});
       layout.coordinator.address = machine == 0 ? address : layout.coordinator.address;
     }
     layout.fabric_address = layout.local_rack_addresses.front();
@@ -268,6 +270,10 @@ Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
   }
   if (settings.rack_network != 0) {
     BLOCKNAT_RETURN_IF_ERROR(assign_rack_addresses(settings, layout));
+  }
+  if (!settings.uses_namespaces() || settings.nat != NatKind::Blocknat || !plan.scenario.settings ||
+      !plan.scenario.settings->direct_egress()) {
+    layout.egress_ports.clear();
   }
   if (settings.uses_namespaces()) {
     BLOCKNAT_RETURN_IF_ERROR(check_replacements_are_local(plan, layout));

@@ -30,6 +30,9 @@ struct Layout {
   /// For each border, the endpoint with which the routers exchange its packets: the border's own
   /// stand-in link or, with namespaces, that of its router port process.
   std::vector<WorkerSpec> uplinks;
+  /// With direct egress: for each machine, the process that passes its hosts' packets to the
+  /// routers.
+  std::vector<WorkerSpec> egress_ports;
   /// With namespaces: the source address of this machine's launcher and supervisor.
   Ipv4Address fabric_address;
   std::vector<std::uint32_t> agent_by_host;

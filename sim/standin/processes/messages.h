@@ -9,7 +9,7 @@
 #include "sim/standin/report/report.h"
 
 // Messages between the coordinator and the participants of a run: one supervisor per machine, the
-// VM workers, the internet workers and, with namespaces, a router port per border.
+// VM workers, the internet workers and, with namespaces, the router ports.
 namespace blocknat::sim {
 
 enum class ParticipantKind : std::uint8_t { Supervisor, VmWorker, InternetWorker, RouterPort };

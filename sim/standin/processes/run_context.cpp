@@ -5,6 +5,7 @@
 #include "sim/standin/processes/json_codec.h"
 #include "sim/standin/scenario/scenario_parser.h"
 #include "sim/standin/traffic/address_plan.h"
+#include "state/resources/defaults.h"
 
 namespace blocknat::sim {
 namespace {
@@ -34,6 +35,10 @@ Result<RunContext> make_run_context(RunSettings settings) {
   BLOCKNAT_ASSIGN_OR_RETURN(scenario,
                             parse_scenario(settings.scenario_text, settings.scenario_path));
   scale_rates(scenario, settings.rate_scale);
+  if (!settings.egress.empty()) {
+    scenario.settings = scenario.settings.value_or(make_default_settings());
+    scenario.settings->set_direct_egress(settings.egress == "direct");
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(plan, make_plan(std::move(scenario)));
   if (settings.nat != NatKind::Blocknat) {
     BLOCKNAT_RETURN_IF_ERROR(adapt_plan_to_peer(settings, plan));

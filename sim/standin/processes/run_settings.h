@@ -36,6 +36,8 @@ struct RunSettings {
   double rate_scale = 1;
   PacketPath packet_path = PacketPath::Datagram;
   NatKind nat = NatKind::Blocknat;
+  /// "tunnel" or "direct" replaces the scenario's setting.
+  std::string egress;
   /// Empty: the directory of this program.
   std::string daemon_directory;
   std::uint32_t hosts_per_process = 1;
@@ -74,10 +76,11 @@ struct RunSettings {
 };
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,
-                       internet_worker_count, batch_interval_us, packet_path, nat, daemon_directory,
-                       interrupt_interval_us, launcher_id, pinned_cpus, requires_pinning,
-                       agent_arguments, border_arguments, controller_arguments, machine_addresses,
-                       machine_index, local_network, rack_network, switch_interval_us,
-                       compresses_bundles, work_directory, credentials_directory))
+                       internet_worker_count, batch_interval_us, packet_path, nat, egress,
+                       daemon_directory, interrupt_interval_us, launcher_id, pinned_cpus,
+                       requires_pinning, agent_arguments, border_arguments, controller_arguments,
+                       machine_addresses, machine_index, local_network, rack_network,
+                       switch_interval_us, compresses_bundles, work_directory,
+                       credentials_directory))
 
 }  // namespace blocknat::sim

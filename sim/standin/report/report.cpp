@@ -137,6 +137,7 @@ json::object make_report(const Plan& plan, const RunResults& results) {
       {"outbound_delay_ms", encode_quantiles(traffic.outbound_delay_ms)},
       {"events", json::value_from(traffic.events)},
       {"border_packets", json::value_from(traffic.borders)},
+      {"direct_packets", traffic.direct.outbound},
       {"timeline", encode_timeline(plan, results)}};
 }
 

@@ -133,6 +133,8 @@ struct TrafficStatistics {
   /// Connections scheduled during each fault of the plan.
   std::vector<ConnectionStatistics> faults;
   std::vector<BorderCounts> borders;
+  /// Packets that reached the router without a border.
+  BorderCounts direct;
   ViolationLog violations;
   EventCounts events;
   Histogram reply_gap_ms;
@@ -142,8 +144,8 @@ struct TrafficStatistics {
   Histogram outbound_delay_ms;
 };
 BOOST_DESCRIBE_STRUCT(TrafficStatistics, (),
-                      (classes, warmup_classes, faults, borders, violations, events, reply_gap_ms,
-                       start_delay_us, outbound_delay_ms))
+                      (classes, warmup_classes, faults, borders, direct, violations, events,
+                       reply_gap_ms, start_delay_us, outbound_delay_ms))
 
 /// Calls `visit` with the descriptor (name and pointer) of each member of a described struct.
 template <typename Struct, typename Visitor>

@@ -41,10 +41,13 @@ def test_each_nat_carries_the_traffic_and_is_charged_its_kernel_time(tmp_path, n
 
 
 @needs_namespaces
-def test_promises_hold_through_every_fault_action(tmp_path):
+@pytest.mark.parametrize("egress", ["tunnel", "direct"])
+def test_promises_hold_through_every_fault_action(tmp_path, egress):
     report = run_scenario(SCENARIO_DIRECTORY / "every-fault.yaml", tmp_path, "--packet-path", "tap",
-                          "--rate-scale", 0.5)
+                          "--egress", egress, "--rate-scale", 0.5)
 
+    tunneled_count = sum(border["outbound"] for border in report["border_packets"])
+    assert report["direct_packets"] > tunneled_count if egress == "direct" else report["direct_packets"] == 0
     assert report["convergence_ms"] > 0
     assert all(traffic["established"] > 0 for traffic in report["classes"].values())
 
@@ -62,6 +65,7 @@ def test_network_faults_reach_packets_that_the_kernel_forwards(tmp_path, fault):
 
 
 @pytest.mark.parametrize("arguments, expected_error", [
+    (["--egress", "direct"], "requires --packet-path=tap"),
     (["--nat", "none"], "requires --packet-path=tap"),
     (["--packet-path", "tap", "--hosts-per-process", 2], "requires --hosts-per-process=1"),
     (["--packet-path", "tap", "--nat", "nftables"], "one border, one VM per tenant and no faults"),

@@ -133,6 +133,14 @@ Status RunNetwork::create_links() {
     add_link(layout.get_node(FaultTarget::Host, index), DeviceRole::HostUnderlay, index);
   }
   link_count_ = ports.size();
+  if (!layout.egress_ports.empty()) {
+    commands += fmt::format(
+                    "link add egress up type veth peer name {0}\n"
+                    "link set {0} up\n"
+                    "route add 198.18.0.0/15 via {1} dev egress onlink\n",
+                    kEgressPortName, kUplinkNextHop) +
+                format_neighbor_command(kUplinkNextHop, "egress");
+  }
   BLOCKNAT_RETURN_IF_ERROR(get_fabric().set_parameters({{"ipv4/ip_forward", "1"}}));
   return configure_namespace(get_fabric(), context_->settings, ports, commands);
 }
@@ -154,6 +162,9 @@ Status RunNetwork::configure_host(std::size_t host_index,
   const NodeSpec& host = context_->layout.get_node(FaultTarget::Host, host_index);
   const std::string device = get_device_name(settings, DeviceRole::HostUnderlay, host_index);
   std::string ip_commands = format_underlay_commands(host, device);
+  if (!context_->layout.egress_ports.empty()) {
+    ip_commands += fmt::format("route add default via {} dev {} onlink\n", kFabricNextHop, device);
+  }
   std::string tc_commands;
   for (const std::uint32_t vm : vms) {
     // libvirt configures a guest's TAP device in the same way.

@@ -13,6 +13,8 @@ inline constexpr const char* kFabricNextHop = "169.254.0.1";
 inline constexpr const char* kUplinkNextHop = "192.0.2.1";
 /// Every border has this address on its uplink.
 inline constexpr Ipv4Address kUplinkAddress(192, 0, 2, 2);
+/// With direct egress, the fabric routes the hosts' public packets to this device.
+inline constexpr const char* kEgressPortName = "egress-port";
 inline constexpr const char* kBorderTunName = "nat0";
 
 /// This machine's namespaces in a run on network devices. None has a route off the machine, and all

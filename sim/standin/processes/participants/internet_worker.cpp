@@ -58,7 +58,9 @@ class InternetWorker final : public TrafficWorker, private PacketSink {
 
   void handle_datagram(const Datagram& datagram) {
     const auto border = std::ranges::find(borders_, datagram.peer.address, &Endpoint::address);
-    if (border == borders_.end()) {
+    const bool is_direct = border == borders_.end();
+    if (is_direct && std::ranges::count(context_.layout.egress_ports, datagram.peer,
+                                        &WorkerSpec::endpoint) == 0) {
       return;
     }
     const std::size_t border_index = border - borders_.begin();
@@ -67,8 +69,9 @@ class InternetWorker final : public TrafficWorker, private PacketSink {
       if (border::is_looped_probe(record.packet)) [[unlikely]] {
         loop_probe(record.packet);
       } else if (record.kind == link::RecordKind::Packet) {
-        receive_packet(record.packet, statistics_.borders[border_index]);
-      } else if (record.kind == link::RecordKind::Hello) {
+        receive_packet(record.packet,
+                       is_direct ? statistics_.direct : statistics_.borders[border_index]);
+      } else if (record.kind == link::RecordKind::Hello && !is_direct) {
         router_.handle_hello(border_index, record.get_hello_state(),
                              get_monotonic_time().time_since_epoch());
         link::append_hello(bundler_, datagram.peer, link::HelloState::Up);

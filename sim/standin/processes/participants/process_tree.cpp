@@ -13,6 +13,7 @@ constexpr const char* kSupervisorRole = "supervisor";
 constexpr const char* kVmRole = "vms";
 constexpr const char* kInternetRole = "internet";
 constexpr const char* kRouterPortRole = "router-port";
+constexpr const char* kEgressPortRole = "egress-port";
 
 }  // namespace
 
@@ -36,6 +37,7 @@ Status ProcessTree::start_processes(const RunContext& context) {
                               std::pair(kInternetRole, &context.layout.internet_workers)};
   if (network_) {
     workers_by_role.emplace_back(kRouterPortRole, &context.layout.uplinks);
+    workers_by_role.emplace_back(kEgressPortRole, &context.layout.egress_ports);
   }
   for (const auto& [role, workers] : workers_by_role) {
     for (std::size_t index = 0; index < workers->size(); ++index) {
@@ -85,6 +87,9 @@ Result<int> run_child_process(const std::string& role, std::uint32_t index,
   BLOCKNAT_ASSIGN_OR_RETURN(context, read_run_context(settings_path));
   if (role == kVmRole) {
     return run_vm_worker(context, index);
+  }
+  if (role == kEgressPortRole) {
+    return run_egress_port(context, index);
   }
   if (role == kRouterPortRole) {
     return run_router_port(context, index);

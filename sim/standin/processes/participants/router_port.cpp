@@ -33,10 +33,10 @@ class UplinkPort final : public DevicePort {
 };
 
 /// Relays between a border's uplink device and the internet workers, to which it looks like the
-/// border's stand-in link.
+/// border's stand-in link. The routers ignore the hellos of a port that only carries direct egress.
 class RouterPort final : public TrafficWorker {
  public:
-  /// `routing_daemon` is null for a peer, whose border is always up.
+  /// `routing_daemon` is null if there is no border daemon. The port is then always up.
   RouterPort(const RunContext& context, FileDescriptor device,
              std::unique_ptr<DatagramSocket> socket, std::unique_ptr<RoutingDaemon> routing_daemon)
       : TrafficWorker(context, ParticipantKind::RouterPort,
@@ -86,6 +86,7 @@ class RouterPort final : public TrafficWorker {
           continue;
         }
         const Endpoint worker = workers[hash_public_tuple(packet) % workers.size()].endpoint;
+        count_sent_packet();
         std::ranges::copy(packet, link::append_packet(bundler_, worker, 0, packet.size()));
       }
       if (!port_.has_backlog()) {
@@ -133,24 +134,34 @@ class RouterPort final : public TrafficWorker {
   MonotonicTime hold_deadline_;
 };
 
+Result<int> run_port(const RunContext& context, const std::string& device_name, Endpoint endpoint,
+                     std::unique_ptr<RoutingDaemon> routing_daemon) {
+  BLOCKNAT_ASSIGN_OR_RETURN(device, open_packet_socket(if_nametoindex(device_name.c_str()),
+                                                       kEtherTypeIpv4, kLinkMacAddress));
+  BLOCKNAT_ASSIGN_OR_RETURN(socket, DatagramSocket::open({.local = endpoint}));
+  return RouterPort(context, std::move(device), std::move(socket), std::move(routing_daemon))
+      .serve_coordinator();
+}
+
 }  // namespace
 
 Result<int> run_router_port(const RunContext& context, std::uint32_t border_index) {
-  const std::string device_name = get_fabric_port_name(
-      get_device_name(context.settings, DeviceRole::BorderUplink, border_index));
-  BLOCKNAT_ASSIGN_OR_RETURN(device, open_packet_socket(if_nametoindex(device_name.c_str()),
-                                                       kEtherTypeIpv4, kLinkMacAddress));
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      socket, DatagramSocket::open({.local = context.layout.uplinks.at(border_index).endpoint}));
   std::unique_ptr<RoutingDaemon> routing_daemon;
   if (context.settings.nat == NatKind::Blocknat) {
     BLOCKNAT_ASSIGN_OR_RETURN(
-        daemon, open_node_namespace(context, context.layout.borders[border_index].name)
+        daemon, open_node_namespace(context, context.layout.borders.at(border_index).name)
                     .and_then(RoutingDaemon::start));
     routing_daemon = std::move(daemon);
   }
-  return RouterPort(context, std::move(device), std::move(socket), std::move(routing_daemon))
-      .serve_coordinator();
+  return run_port(context,
+                  get_fabric_port_name(
+                      get_device_name(context.settings, DeviceRole::BorderUplink, border_index)),
+                  context.layout.uplinks.at(border_index).endpoint, std::move(routing_daemon));
+}
+
+Result<int> run_egress_port(const RunContext& context, std::uint32_t machine_index) {
+  return run_port(context, kEgressPortName, context.layout.egress_ports.at(machine_index).endpoint,
+                  /*routing_daemon=*/nullptr);
 }
 
 }  // namespace blocknat::sim
