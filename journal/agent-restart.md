@@ -49,6 +49,10 @@ finish, the agent discards it.
 - A guest's tunnel is recognized by an IP packet that ends with the datagram. The search now covers the
   whole payload, which was being copied anyway, and checks one more header field to keep false matches
   near 1 in 50,000 (computed). No helper reveals a pending checksum's position without cancelling it.
+- UDP segmentation offload stays in the kernel only with direct egress. In the tunnel, a border behind virtual
+  devices would get the packet unsplit, in a socket that does not report its segment size; that needs a
+  change of the borders and a feature gate. A program cannot tell segmentation from fragmentation
+  offload, so such a packet always gets an IP identification from its VM's ports.
 
 ## What went wrong
 

@@ -211,6 +211,25 @@ groups:
         annotations:
           summary: The router does not return the address probes of {{ $value }} hosts.
 
+      - record: instance:blocknat_kernel_packets:rate5m
+        expr: >-
+          sum by (instance) (rate(blocknat_fast_path_packets_total[5m]))
+          + sum by (instance) (rate(blocknat_fast_path_slow_packets_total[5m]))
+
+      - record: instance_reason:blocknat_slow_packets:ratio
+        expr: >-
+          sum by (instance, reason) (rate(blocknat_fast_path_slow_packets_total[5m]))
+          / on (instance) group_left instance:blocknat_kernel_packets:rate5m
+
+      - alert: BlocknatFastPathBypassed
+        expr: >-
+          instance_reason:blocknat_slow_packets:ratio > 0.1
+          and on (instance) instance:blocknat_kernel_packets:rate5m > 1000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.instance }} handles {{ $value | humanizePercentage }} of its packets in user space ({{ $labels.reason }}).
+
       - alert: BlocknatInboundFlood
         expr: avg_over_time(blocknat_agent_flood_limits[2m]) > 0.5
         labels: {severity: warning}

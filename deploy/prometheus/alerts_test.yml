@@ -88,6 +88,20 @@ tests:
           - {labels: '{alertname="BlocknatVmLimitReached"}', value: 1}
           - {labels: '{alertname="BlocknatHostRefusingConnections"}', value: 1}
 
+  - name: a busy host whose packets leave the fast path alerts, and a quiet one does not
+    interval: 1m
+    input_series:
+      - {series: 'blocknat_fast_path_packets_total{instance="slow"}', values: 0+300000x20}
+      - {series: 'blocknat_fast_path_slow_packets_total{instance="slow",reason="no_route"}', values: 0+100000x20}
+      - {series: 'blocknat_fast_path_slow_packets_total{instance="slow",reason="no_flow"}', values: 0+100x20}
+      - {series: 'blocknat_fast_path_packets_total{instance="quiet"}', values: 0+30x20}
+      - {series: 'blocknat_fast_path_slow_packets_total{instance="quiet",reason="packet_type"}', values: 0+60x20}
+    promql_expr_test:
+      - expr: count by (instance, reason) (ALERTS{alertname="BlocknatFastPathBypassed", alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{instance="slow",reason="no_route"}', value: 1}
+
   - name: a lasting inbound flood alerts, and a short one does not
     interval: 30s
     input_series:

@@ -59,6 +59,15 @@ void AgentUnderTest::load_fast_path(std::uint32_t tunnel_mtu) {
   EXPECT_TRUE(wait_until([&] { return settings.routes[kBorderRouteCount - 1].next_hop.mtu != 0; }));
 }
 
+void AgentUnderTest::enable_direct_egress() const {
+  AgentSettings& settings = get_maps().settings.get_elements<AgentSettings>().front();
+  std::ranges::fill(settings.fabric_routes, settings.routes[0].next_hop);
+  const std::uint32_t address = Ipv4Address(203, 0, 113, 1).get_value();
+  const bool is_accepted = true;
+  EXPECT_TRUE(get_maps().direct_addresses.store_value(&address, &is_accepted));
+  settings.egress_deadline_ns = UINT64_MAX;
+}
+
 void AgentUnderTest::run_timers() {
   translator.poll_signals(get_monotonic_time());
   do {

@@ -49,6 +49,8 @@ class AgentUnderTest final : private nat::TranslatorSink {
   std::vector<SentPacket> take_sent_packets() { return std::exchange(sent_packets_, {}); }
   /// Does the Translator's work that is due, and finishes the changes of tables.
   void run_timers();
+  /// Sends outbound packets straight to the router.
+  void enable_direct_egress() const;
 
   const BpfObject& get_programs() const { return *fast_path->get_programs(); }
   const AgentMapSet& get_maps() const { return kernel_store_->get_maps(); }

@@ -1,5 +1,7 @@
 // Packets of a VM that leaves a checksum to its device.
 
+#include <sys/utsname.h>
+
 #include "fastpath/bpf/tunnel_headers.h"
 #include "packet/build.h"
 #include "packet/checksum.h"
@@ -241,6 +243,46 @@ TEST_F(ChecksumOffloadTest, SegmentationOffloadWithAWrongChecksumPositionReaches
   std::size_t segment_count = 0;
   wait_until([&] { return (segment_count += link_->receive_at_border().size()) >= 2; });
   EXPECT_EQ(segment_count, 2);
+}
+
+TEST_F(ChecksumOffloadTest, DirectUdpSegmentsKeepTheirPortAndIdentificationWhateverTheGuestAsks) {
+  constexpr std::uint8_t kFragmentUdp = 3;
+  open_flow();
+  agent_->enable_direct_egress();
+  const Bytes packet = make_partial_datagram(Bytes(400, 0xa7));
+  OffloadHeader offload = make_udp_offload(sizeof(Ipv4Header));
+  offload.segment_size = 100;
+  // Before Linux 6.2, a packet socket rejects UDP segmentation.
+  utsname system{};
+  const bool can_segment = uname(&system) == 0 && strverscmp(system.release, "6.2") >= 0;
+  offload.segmentation = can_segment ? OffloadHeader::kSegmentUdp : 0;
+  link_->send_packet(packet, offload);
+  std::vector<Bytes> segments;
+  ASSERT_TRUE(wait_until([&] {
+    std::ranges::move(link_->receive_at_router(), std::back_inserter(segments));
+    return segments.size() == (can_segment ? 4U : 1U);
+  }));
+  EXPECT_TRUE(std::ranges::all_of(
+      segments, [](const Bytes& segment) { return has_valid_checksums(segment); }));
+  const std::uint16_t public_port = view_udp_header(segments[0]).source_port.get();
+
+  for (const std::uint8_t type :
+       {OffloadHeader::kSegmentTcp, OffloadHeader::kSegmentUdp, kFragmentUdp}) {
+    for (int position = 0; position < 40 * 4; ++position) {
+      offload.segmentation = type;
+      offload.checksum_start = position / 4 - int{sizeof(EthernetHeader)};
+      offload.checksum_offset = std::to_array({0, 2, 6, 16})[position % 4];
+      link_->send_packet(packet, offload);
+      for (Bytes& received : link_->receive_at_router()) {
+        const auto& ip = view_header<Ipv4Header>(received.data());
+        ASSERT_EQ(ip.source.get(), Ipv4Address(203, 0, 113, 1).get_value());
+        ASSERT_TRUE(!ip.is_fragment() ||
+                    (ip.identification.get() / kLeaseSpacing - 1U < AgentUnderTest::kLeasesPerVm));
+        ASSERT_TRUE((ip.fragmentation.get() & 0x1fff) != 0 ||
+                    view_udp_header(received).source_port.get() == public_port);
+      }
+    }
+  }
 }
 
 TEST_F(ChecksumOffloadTest, DaemonGetsATunnelWhoseCompleteOuterChecksumEqualsAPartialOne) {

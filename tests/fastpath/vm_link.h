@@ -19,6 +19,9 @@ class VmLink {
   std::vector<Bytes> receive_at_daemon() const;
   std::vector<Bytes> receive_at_border() const;
 
+  /// For direct egress: the packets are not in a tunnel.
+  std::vector<Bytes> receive_at_router() const { return receive_packets(router_socket_); }
+
   const FileDescriptor& get_daemon_socket() const { return daemon_socket_; }
   void close_daemon_socket() { daemon_socket_.reset(); }
 

@@ -72,7 +72,8 @@ bool is_port_unchanged(const VmPort& port, const PacketState& state) {
 template <Direction PacketDirection>
 bool read_packet(__sk_buff& buffer, PacketState& state) {
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
-  const PacketHeaders* packet = find_plain_packet(buffer, kOffset);
+  const PacketHeaders* packet =
+      find_plain_packet(buffer, kOffset, PacketDirection == Direction::Outbound);
   if (packet == nullptr) {
     return false;
   }
@@ -88,13 +89,14 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   context.segment = {};
   context.options = {};
   state.length = ip.total_length.get();
+  state.transport_header_length = sizeof(UdpHeader);
   state.has_tcp_header = false;
   packet = ip.protocol == IpProtocol::Tcp ? find_header<PacketHeaders>(buffer, kOffset) : nullptr;
   if (packet == nullptr) {
     return true;
   }
   context.segment = read_tcp_segment(packet->tcp, state.length - sizeof(Ipv4Header));
-  state.tcp_header_length = packet->tcp.get_header_length();
+  state.transport_header_length = packet->tcp.get_header_length();
   return !flow::needs_tcp_options(context.segment.flags) ||
          load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
 }
@@ -103,7 +105,7 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
 uint32_t get_wire_size(const __sk_buff& buffer, const PacketState& state) {
   const uint32_t segment_size = get_segment_size(buffer);
   return segment_size == 0 ? state.length
-                           : sizeof(Ipv4Header) + state.tcp_header_length + segment_size;
+                           : sizeof(Ipv4Header) + state.transport_header_length + segment_size;
 }
 
 template <Direction PacketDirection>
@@ -205,8 +207,18 @@ const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSettings& s
   return is_direct ? &next_hop : nullptr;
 }
 
-/// Handles an IPv4 frame from the port's guest to its gateway. No check that can leave the packet
-/// to the daemon follows a change of its flow.
+/// Returns true if a UDP packet with segmentation offload could go straight to the fabric. It never
+/// takes the tunnel, where a border behind virtual devices would receive it unsplit.
+bool can_send_udp_segments(const __sk_buff& buffer, const AgentSettings& settings,
+                           const PacketState& state) {
+  const auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize);
+  // The device numbers the segments itself, and each DNS query must be counted.
+  return settings.egress_deadline_ns != 0 && ip != nullptr && ip->has_dont_fragment() &&
+         !state.context.key.is_dns() && has_pseudo_header_sum(buffer, kEthernetHeaderSize);
+}
+
+/// Handles an IPv4 frame from the port's guest to its gateway. Only UDP segments, which may be
+/// tracked twice, are left to the daemon after a change of their flow.
 int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
                      PacketState& state) {
   flow::Context& context = state.context;
@@ -217,6 +229,10 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   }
   const uint32_t flow_hash = hash_packet(packet->ip, packet->udp);
   if (!read_packet<Direction::Outbound>(buffer, state)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
+  }
+  const bool has_udp_segments = is_segmented_udp(buffer, context.key.protocol);
+  if (has_udp_segments && !can_send_udp_segments(buffer, settings, state)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
   flow::VmState* vm = find_attached_vm(port, state);
@@ -248,16 +264,21 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   } else if (verdict != flow::Verdict::Forward) {
     return pass_to_daemon(SlowPathReason::FlowMismatch);
   }
+  const NextHop* next_hop = find_direct_route(buffer, settings, state, flow_hash);
+  // The segments of a guest's own tunnel have further headers, and only its MTU bounds them.
+  if (has_udp_segments &&
+      (next_hop == nullptr || next_hop->mtu < state.interface.max_packet_size)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
+  }
   if (!is_port_unchanged(port, state) ||
       !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {
     return drop_packet();
   }
   if (agent::is_repeatable_packet(context.key.protocol, state.length, context.key.remote_port,
-                                  context.segment.flags, state.tcp_header_length)) {
+                                  context.segment.flags, state.transport_header_length)) {
     record_first_packet(buffer, settings, kEthernetHeaderSize, state.length, context.flow.lease_id,
                         context.time_ns);
   }
-  const NextHop* next_hop = find_direct_route(buffer, settings, state, flow_hash);
   if (next_hop != nullptr) {
     increment_counter(&ProgramCounters::direct_packets);
   } else if (!encapsulate(buffer, state.length, settings.underlay_address, route, flow_hash,

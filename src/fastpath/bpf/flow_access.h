@@ -32,7 +32,7 @@ struct PacketState {
   uint32_t port_version;
   /// Of the IP packet.
   uint32_t length;
-  uint32_t tcp_header_length;
+  uint32_t transport_header_length;
   /// The other three are valid only if `has_tcp_header`.
   bool has_tcp_header;
   uint32_t scan_offset;

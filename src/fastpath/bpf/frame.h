@@ -50,6 +50,10 @@ inline uint32_t get_segment_size(const volatile __sk_buff& buffer) {
   return buffer.gso_size;
 }
 
+inline bool is_segmented_udp(const __sk_buff& buffer, IpProtocol protocol) {
+  return protocol == IpProtocol::Udp && get_segment_size(buffer) != 0;
+}
+
 /// Returns true for an untagged IPv4 frame, after making its first `header_size` bytes linear.
 inline bool prepare_ipv4_frame(__sk_buff& buffer, uint32_t header_size) {
   if (buffer.protocol != convert_byte_order(uint16_t{ETH_P_IP}) || buffer.vlan_present != 0) {
@@ -68,8 +72,9 @@ inline bool is_plain_header(const Ipv4Header& ip) {
 }
 
 /// Returns the packet at `offset` if it is well-formed TCP or UDP that needs no special treatment:
-/// no options, no fragmentation, no expiring TTL and no UDP segmentation offload.
-inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset) {
+/// no options, no fragmentation, no expiring TTL and, unless allowed, no UDP segmentation offload.
+inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset,
+                                        bool allows_udp_segments = false) {
   auto* packet = find_header<PacketHeaders>(buffer, offset, kMinPacketSize);
   if (packet == nullptr || !is_plain_header(packet->ip) || packet->ip.ttl <= 1) {
     return nullptr;
@@ -80,7 +85,7 @@ inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset
   }
   if (packet->ip.protocol == IpProtocol::Udp) {
     const bool is_valid = sizeof(Ipv4Header) + packet->udp.length.get() == total_length;
-    return is_valid && get_segment_size(buffer) == 0 ? packet : nullptr;
+    return is_valid && (allows_udp_segments || get_segment_size(buffer) == 0) ? packet : nullptr;
   }
   packet = find_header<PacketHeaders>(buffer, offset);
   if (packet == nullptr || !packet->is_tcp()) {

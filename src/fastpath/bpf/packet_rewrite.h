@@ -28,7 +28,8 @@ struct ChecksumDeltas {
 
 /// Replaces the VM's side of the addresses and ports, and finishes the IP header.
 template <Direction PacketDirection>
-ChecksumDeltas rewrite_headers(PacketHeaders& packet, flow::Context& context) {
+ChecksumDeltas rewrite_headers(PacketHeaders& packet, flow::Context& context,
+                               bool has_udp_segments) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   Ipv4Header& ip = packet.ip;
   BigEndian<uint32_t>& address = kIsOutbound ? ip.source : ip.destination;
@@ -38,7 +39,8 @@ ChecksumDeltas rewrite_headers(PacketHeaders& packet, flow::Context& context) {
   const uint16_t old_identification = ip.identification.raw;
   address.set(kIsOutbound ? context.flow.public_address : context.flow.private_address);
   port.set(kIsOutbound ? context.flow.public_port : context.flow.private_port);
-  if (kIsOutbound && flow::needs_identification(ip)) {
+  // A guest can ask for fragments instead of segments, and Linux then ignores the DF bit.
+  if (kIsOutbound && (has_udp_segments || flow::needs_identification(ip))) {
     ip.identification.set(take_identification(&context));
   }
   const uint64_t address_delta = get_checksum_delta(old_address, address.raw);
@@ -85,7 +87,8 @@ bool rewrite_packet(__sk_buff& buffer, PacketState& state, uint16_t max_segment_
   if (option_delta < 0 || packet == nullptr || checksum == nullptr) {
     return false;
   }
-  const auto [address_delta, port_delta] = rewrite_headers<PacketDirection>(*packet, context);
+  const auto [address_delta, port_delta] = rewrite_headers<PacketDirection>(
+      *packet, context, is_segmented_udp(buffer, context.key.protocol));
   const uint16_t old_checksum = *checksum;
   const uint64_t transport_delta = port_delta + option_delta;
   if (is_partial) {

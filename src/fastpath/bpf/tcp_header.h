@@ -22,7 +22,8 @@ inline uint64_t bound_header_length(uint32_t length) {
 /// failure.
 BLOCKNAT_BPF_FUNCTION int load_tcp_header(__sk_buff* buffer, uint32_t offset) {
   PacketState* const state = find_element(packet_state, 0);
-  const uint64_t length = state != nullptr ? bound_header_length(state->tcp_header_length) : 0;
+  const uint64_t length =
+      state != nullptr ? bound_header_length(state->transport_header_length) : 0;
   if (length == 0 ||
       call_helper<BPF_FUNC_skb_load_bytes>(buffer, offset, &state->tcp_header, length) != 0) {
     return 0;
@@ -30,9 +31,9 @@ BLOCKNAT_BPF_FUNCTION int load_tcp_header(__sk_buff* buffer, uint32_t offset) {
   state->option_offsets = {};
   state->scan_offset = sizeof(TcpHeader);
   repeat_until(length - sizeof(TcpHeader), [state](uint32_t /*iteration*/) {
-    state->scan_offset = scan_tcp_option(state->tcp_header, state->tcp_header_length,
+    state->scan_offset = scan_tcp_option(state->tcp_header, state->transport_header_length,
                                          state->scan_offset, state->option_offsets);
-    return state->scan_offset >= state->tcp_header_length;
+    return state->scan_offset >= state->transport_header_length;
   });
   state->context.options = read_tcp_options(state->tcp_header, state->option_offsets);
   state->has_tcp_header = true;
@@ -71,7 +72,7 @@ BLOCKNAT_BPF_FUNCTION int rewrite_tcp_header(__sk_buff* buffer, uint32_t offset,
   } else {
     shift_acknowledged_numbers(header, state->option_offsets, -shift);
   }
-  const uint64_t length = bound_header_length(state->tcp_header_length);
+  const uint64_t length = bound_header_length(state->transport_header_length);
   if (length == 0 ||
       call_helper<BPF_FUNC_skb_store_bytes>(buffer, offset, &header, length, uint64_t{0}) != 0) {
     return -1;

@@ -104,3 +104,20 @@ def test_no_packet_of_a_revoked_host_leaves_once_its_block_is_quarantined(cluste
 
     wait_until(is_quarantined, timeout=60)
     assert exchange.send_request() is None
+
+
+def test_kernel_sends_udp_segments(cluster):
+    udp_segment_option, mtu_discovery_option, always_set_df = 103, 10, 2
+    exchange = Exchange(cluster)
+    wait_until(exchange.is_direct)
+    public_endpoint = exchange.send_request()
+    segments = [bytes([index]) * 1000 for index in range(20)]
+    initial_count = cluster.get_metric("host-0", "blocknat_agent_packets_total", direction="outbound")
+
+    exchange.client.setsockopt(socket.IPPROTO_IP, mtu_discovery_option, always_set_df)  # As QUIC does.
+    exchange.client.setsockopt(socket.SOL_UDP, udp_segment_option, 1000)
+    exchange.client.send(b"".join(segments))
+
+    exchange.server.settimeout(10)
+    assert [exchange.server.recvfrom(2000) for _ in segments] == [(segment, public_endpoint) for segment in segments]
+    assert cluster.get_metric("host-0", "blocknat_agent_packets_total", direction="outbound") == initial_count
