@@ -138,6 +138,7 @@ void DeviceManager::flush_packets() {
 }
 
 std::size_t DeviceManager::discard_queued() {
+  guest_check_timer_.set_timeout(0s);  // The discarded frames may be another guest's first ones.
   std::size_t count = 0;
   for (const auto& [vm_id, device] : devices_) {
     count += device->port ? device->port->discard_queued() : 0;
@@ -221,6 +222,7 @@ void DeviceManager::apply_result(ReconcileResult result) {
       close_in_background(std::move(update.port));
     }
   }
+  check_guests();  // The frame that the fast path has seen may have overflowed its socket.
 }
 
 void DeviceManager::apply_update(Device& device, InterfaceUpdate& update) {
@@ -239,7 +241,7 @@ void DeviceManager::apply_update(Device& device, InterfaceUpdate& update) {
   } else {
     detach_fast_path(device);
   }
-  if (update.has_lost_guest) {
+  if (take_guest_change(device) || update.has_lost_guest) {
     report_loss(device);
   }
   if (!update.binding) {
@@ -259,8 +261,12 @@ void DeviceManager::watch_port(Device& device, std::shared_ptr<EthernetPort> por
   device.request.guest_mac_address = get_guest_mac_address(*device.port);
   watch_packets(device);
   if (device.port->get_arp_descriptor() >= 0) {
-    device.arp_watcher.emplace(loop_, device.port->get_arp_descriptor(),
-                               [&device] { device.port->answer_arp_requests(); });
+    device.arp_watcher.emplace(loop_, device.port->get_arp_descriptor(), [this, &device] {
+      device.port->answer_arp_requests();
+      if (device.port->get_gateway().take_station_change() || take_guest_change(device)) {
+        report_loss(device);
+      }
+    });
   }
 }
 
@@ -294,7 +300,20 @@ void DeviceManager::close_in_background(std::shared_ptr<EthernetPort> port) {
       });
 }
 
-void DeviceManager::report_loss(Device& device) const {
+bool DeviceManager::take_guest_change(const Device& device) {
+  return fast_path_ != nullptr && fast_path_->take_guest_change(device.get_id());
+}
+
+void DeviceManager::check_guests() {
+  for (const auto& [vm_id, device] : devices_) {
+    if (take_guest_change(*device)) {
+      report_loss(*device);
+    }
+  }
+}
+
+void DeviceManager::report_loss(Device& device) {
+  take_guest_change(device);
   device.is_reporting_loss = true;
   handlers_.on_loss(device.get_id());
   device.is_reporting_loss = false;

@@ -101,7 +101,9 @@ class DeviceManager {
   void close_in_background(std::shared_ptr<EthernetPort> port);
   void attach_fast_path(const Device& device);
   void detach_fast_path(const Device& device);
-  void report_loss(Device& device) const;
+  bool take_guest_change(const Device& device);
+  void check_guests();
+  void report_loss(Device& device);
   void watch_packets(Device& device);
   void receive_packets(Device& device);
   void hold_packets(Device& device, Packets packets);
@@ -121,6 +123,7 @@ class DeviceManager {
   Timer publication_timer_{loop_, [this] { publish_requests(); }};
   std::uint64_t publication_count_ = 0;
   Timer release_timer_{loop_, [this] { release_packets(UINT64_MAX); }};
+  Timer guest_check_timer_{loop_, [this] { check_guests(); }};
   /// Expires with this object, so that a queued result is ignored.
   std::shared_ptr<DeviceManager*> self_ = std::make_shared<DeviceManager*>(this);
   /// Both start with the first device.

@@ -60,10 +60,10 @@ void InterfaceReconciler::apply_requests(const VmRequests& requests) {
   });
   for (const auto& [vm_id, request] : requests) {
     const auto [entry, is_new] = vms_.try_emplace(vm_id, VmState{.vm = request.vm});
-    GuestRecord& guest = guests_.ensure_record(vm_id, request.vm->name());
+    GuestRecord& guest = get_guest(*request.vm);
     if (is_new && request.binding) {
       entry->second.binding = *request.binding;
-      guest.guest_id = request.binding->guest_id;
+      guest.guest_mac_address = request.guest_mac_address;
     }
     // A request can predate the last update.
     const bool is_current = request.binding && request.binding->guest_id == guest.guest_id;
@@ -81,8 +81,8 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
   if (link == nullptr) {
     return Binding{};
   }
+  GuestRecord& guest = get_guest(vm);
   if (is_guest_pinned(vm)) {
-    GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
     BLOCKNAT_RETURN_IF_ERROR(guest.check_interface(*link));
     guest.record_interface(*link);
   }
@@ -93,11 +93,14 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
     state.policy = current_policy;
     state.policy_expiry_time = current_time + kPolicyRetention;
   }
-  const InterfaceType type = get_interface_type(vm, *link);
-  Binding binding =
-      make_binding(link->index, type == InterfaceType::BridgePort ? link->master_index : 0);
-  binding.path = select_packet_path(type, state.policy, policy.has_ifb_device());
-  binding.mtu = link->mtu;
+  Binding binding = make_binding(vm, *link);
+  if (state.binding && state.binding->guest_id == 0 &&
+      state.binding->interface_index == binding.interface_index &&
+      state.binding->bridge_index == binding.bridge_index) {
+    state.binding->guest_id = guest.guest_id = binding.guest_id;
+  }
+  binding.path =
+      select_packet_path(get_interface_type(vm, *link), state.policy, policy.has_ifb_device());
   binding.may_redirect_to_peer = binding.path == PacketPath::Direct && link->has_remote_peer;
   return binding;
 }
@@ -150,6 +153,8 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
                            state.vm->interface(), port_index.error().message);
     } else if (state.binding && state.binding->guest_id == binding->guest_id) {
       binding = state.binding;
+    } else if (get_guest(*state.vm).guest_id == binding->guest_id) {
+      binding->path = PacketPath::Transmit;  // The VM has flows from before a restart.
     } else {
       binding = make_error("the gateway port of interface {} does not forward yet",
                            state.vm->interface());
@@ -179,11 +184,11 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
   } else {
     spdlog::warn("vm={} waits for its interface: {}", vm.name(), binding.error().message);
   }
+  GuestRecord& guest = get_guest(vm);
+  const bool had_guest = state.binding || guest.guest_id != 0;
+  const bool has_lost_guest = had_guest && (!binding || binding->guest_id != guest.guest_id);
   state.binding = binding;
-  GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
-  const std::uint64_t previous_guest_id =
-      std::exchange(guest.guest_id, binding ? binding->guest_id : 0);
-  const bool has_lost_guest = previous_guest_id != 0 && previous_guest_id != guest.guest_id;
+  guest.guest_id = binding ? binding->guest_id : 0;
   if (has_lost_guest && !is_guest_pinned(vm)) {
     guest.guest_mac_address = {};
   }
@@ -194,13 +199,14 @@ Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const pr
                                                                         Binding& binding,
                                                                         const LinkTable& links) {
   using fastpath::SegmentSizeRecorder;
-  const GuestRecord& guest = guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
+  const GuestRecord& guest = get_guest(vm);
   const bool knows_guest = is_guest_pinned(vm) || guest.guest_id == binding.guest_id;
   BLOCKNAT_ASSIGN_OR_RETURN(
       port, open_port(vm, binding, knows_guest ? guest.guest_mac_address : MacAddress{}));
   if (binding.interface_index == 0) {
     // The new TAP's link notification causes the pass that completes its binding.
-    binding = make_binding(if_nametoindex(get_interface_key(vm.interface()).c_str()), 0);
+    binding =
+        make_binding(vm, {.index = if_nametoindex(get_interface_key(vm.interface()).c_str())});
   }
   const Link* link = links.find_by_index(binding.port_index);
   if (link != nullptr && link->kind == "veth" && SegmentSizeRecorder::is_required()) {

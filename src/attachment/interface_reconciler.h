@@ -68,6 +68,9 @@ class InterfaceReconciler {
   /// The binding that each VM should have.
   using Plan = std::map<VmId, Result<Binding>>;
 
+  GuestRecord& get_guest(const proto::Vm& vm) {
+    return guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
+  }
   Result<Binding> plan_binding(VmState& state, const LinkTable& links, const HostPolicy& policy);
   void reject_shared_interfaces(Plan& plan, const LinkTable& links) const;
   void assign_gateway_ports(Plan& plan, const LinkTable& links, const HostPolicy& policy);

@@ -42,13 +42,21 @@ Result<const Link*> find_own_tap(const std::string& name, const LinkTable& links
 
 }  // namespace
 
-Binding make_binding(unsigned interface_index, unsigned bridge_index) {
+Binding make_binding(const proto::Vm& vm, const Link& link) {
   static const std::uint64_t boot_hash =
       hash_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
-  return {.interface_index = interface_index,
+  const unsigned bridge_index = is_own_tap(vm) ? 0 : link.master_index;
+  // A TAP loses its carrier when its process closes it.
+  const unsigned close_count = link.kind == "tun" && !is_own_tap(vm) ? link.carrier_loss_count : 0;
+  std::uint64_t guest_id = boot_hash;
+  for (const unsigned value : {link.index, bridge_index, close_count}) {
+    guest_id = combine_hashes(guest_id, value);
+  }
+  return {.interface_index = link.index,
           .bridge_index = bridge_index,
-          .guest_id = combine_hashes(combine_hashes(boot_hash, interface_index), bridge_index),
-          .port_index = interface_index};
+          .guest_id = guest_id,
+          .port_index = link.index,
+          .mtu = link.mtu};
 }
 
 bool is_own_tap(const proto::Vm& vm) {
@@ -127,7 +135,9 @@ proto::HandoverDevice export_port(const proto::Vm& vm, const Binding& binding, E
 
 std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& vm,
                                                               const proto::HandoverDevice& state) {
-  Binding binding = make_binding(state.interface_index(), state.bridge_index());
+  Binding binding{.interface_index = state.interface_index(),
+                  .bridge_index = state.bridge_index(),
+                  .port_index = state.interface_index()};
   sockaddr_ll address{};
   socklen_t size = sizeof address;
   if (getsockname(state.packet_descriptor(), reinterpret_cast<sockaddr*>(&address), &size) == 0) {

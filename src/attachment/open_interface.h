@@ -20,7 +20,8 @@ struct Binding {
   /// The VM's interface, and its bridge or 0. It is always 0 for a TAP of the agent.
   unsigned interface_index = 0;
   unsigned bridge_index = 0;
-  /// A hash of those two and the boot. Flows end when it changes: the guest may be another.
+  /// Changes with those two, the boot, and the process that holds a guest's TAP. Flows then end,
+  /// because the guest may be another. It is 0 for an imported port.
   std::uint64_t guest_id = 0;
   /// The interface that the NAT uses: the VM's, or its gateway port.
   unsigned port_index = 0;
@@ -31,7 +32,8 @@ struct Binding {
   bool operator==(const Binding&) const = default;
 };
 
-Binding make_binding(unsigned interface_index, unsigned bridge_index);
+/// Returns a binding to `link` itself, without a fast path.
+Binding make_binding(const proto::Vm& vm, const Link& link);
 
 /// Returns whether the agent creates the VM's interface.
 bool is_own_tap(const proto::Vm& vm);

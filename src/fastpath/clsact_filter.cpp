@@ -2,10 +2,14 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/pkt_sched.h>
+#include <linux/rtnetlink.h>
 
 #include <cstring>
 
 #include "base/hash.h"
+#include "io/device/links.h"
+#include "io/device/routing_request.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -51,6 +55,22 @@ std::uint32_t compute_handle(int program_descriptor) {
          1U;
 }
 
+bool is_tap(unsigned interface_index) {
+  const Result<LinkTable> links = LinkTable::query();
+  const Link* link = links ? links->find_by_index(interface_index) : nullptr;
+  return link != nullptr && link->kind == "tun" && link->is_ethernet;
+}
+
+/// Does nothing if the interface has an ingress or clsact qdisc.
+void add_ingress_qdisc(unsigned interface_index) {
+  RoutingRequest request(RTM_NEWQDISC, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL,
+                         tcmsg{.tcm_ifindex = static_cast<int>(interface_index),
+                               .tcm_handle = TC_H_MAJ(TC_H_INGRESS),
+                               .tcm_parent = TC_H_INGRESS});
+  mnl_attr_put_strz(request.get_message(), TCA_KIND, "ingress");
+  request.execute();
+}
+
 }  // namespace
 
 Result<ClsactFilter> ClsactFilter::load(int program_descriptor, const LinkTarget& target,
@@ -87,6 +107,10 @@ Status ClsactFilter::replace_filter() const {
   FilterRequest request(interface_index_, hook_, handle_);
   request.options.prog_fd = dispatcher_.get_program_descriptor(kDispatcherName);
   request.options.flags = BPF_TC_F_REPLACE;
+  // libvirt limits a TAP's bandwidth by replacing its ingress qdisc, and cannot replace a clsact.
+  if (hook_ == Hook::Ingress && is_tap(interface_index_)) {
+    add_ingress_qdisc(interface_index_);
+  }
   if ((bpf_tc_hook_create(&request.hook) != 0 && errno != EEXIST) ||
       bpf_tc_attach(&request.hook, &request.options) != 0) {
     return make_system_error("cannot add a tc filter to interface_index={}", interface_index_);

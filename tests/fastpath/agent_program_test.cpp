@@ -44,8 +44,8 @@ class AgentProgramTest : public ProgramTest {
 TEST_F(AgentProgramTest, RequestNeedsTheInterfaceAndMacAddressesOfItsVm) {
   open_flow();
   EXPECT_FALSE(forwards_request(request_, kFirstVmInterface + 1));
-  EXPECT_FALSE(forwards_request({kGatewayMacAddress, get_vm_mac_address(1), request_.packet}));
   EXPECT_FALSE(forwards_request({get_vm_mac_address(1), get_vm_mac_address(0), request_.packet}));
+  EXPECT_FALSE(forwards_request({kGatewayMacAddress, get_vm_mac_address(1), request_.packet}));
 }
 
 TEST_F(AgentProgramTest, ReplyNeedsAMemberBorderThisHostAndTheLease) {
@@ -106,8 +106,20 @@ TEST_F(AgentProgramTest, NextGuestOfAVmGetsNoReplyOfThePreviousOne) {
   agent_->fast_path->refresh_vm(VmId(1));
   agent_->run_timers();
 
-  EXPECT_FALSE(forwards_flow());
+  EXPECT_FALSE(forwards_reply(reply_));
   EXPECT_TRUE(forwards_request({kGatewayMacAddress, get_vm_mac_address(7), request_.packet}));
+  EXPECT_FALSE(forwards_reply(reply_));
+  EXPECT_FALSE(forwards_flow());
+}
+
+TEST_F(AgentProgramTest, OtherStationWithTheVmsAddressStopsItsRepliesWithoutTheDaemon) {
+  open_flow();
+  EXPECT_FALSE(agent_->fast_path->take_guest_change(VmId(1)));
+
+  EXPECT_FALSE(forwards_request({kGatewayMacAddress, get_vm_mac_address(7), request_.packet}));
+
+  EXPECT_FALSE(forwards_reply(reply_));
+  EXPECT_TRUE(agent_->fast_path->take_guest_change(VmId(1)));
   EXPECT_FALSE(forwards_reply(reply_));
 }
 

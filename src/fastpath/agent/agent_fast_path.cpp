@@ -162,6 +162,20 @@ void AgentFastPath::disable_vm(VmId vm_id) {
   }
 }
 
+bool AgentFastPath::take_guest_change(VmId vm_id) {
+  const auto vm = vms_.find(vm_id);
+  const bool knows_index = vm != vms_.end() && vm->second.vm_index != 0;
+  bool has_changed = false;
+  for (VmPort& port : knows_index ? ports_.subspan(vm->second.vm_index, 1) : ports_) {
+    if (port.vm_id == vm_id.get_value() && flow::load_shared(port.has_other_guest) != 0) {
+      set_enabled(port, false);
+      flow::store_shared(port.has_other_guest, 0);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 void AgentFastPath::refresh_vm(VmId vm_id) {
   const auto entry = vms_.find(vm_id);
   if (entry == vms_.end()) {
@@ -202,6 +216,9 @@ void AgentFastPath::publish_port(const Vm& vm) {
   if (port.vm_id != attachment.vm_id.get_value() ||
       std::memcmp(&port.interface, &interface, sizeof interface) != 0) {
     set_enabled(port, false);
+    if (port.vm_id != attachment.vm_id.get_value()) {
+      port.has_other_guest = 0;
+    }
     port.vm_id = attachment.vm_id.get_value();
     port.interface = interface;
   }

@@ -57,6 +57,9 @@ class AgentFastPath {
   /// Stops forwarding until refresh_vm. Call it before the VM's guest is replaced in its table
   /// (P1).
   void disable_vm(VmId vm_id);
+  /// Returns whether the programs have seen another guest on the VM's interface. If so, it acts
+  /// like disable_vm, and the caller must end the VM's flows.
+  bool take_guest_change(VmId vm_id);
   /// Applies the MAC address that the VM's gateway has learned.
   void refresh_vm(VmId vm_id);
 

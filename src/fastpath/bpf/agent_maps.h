@@ -90,6 +90,9 @@ struct alignas(64) VmPort {
   uint32_t may_take_every_frame;
   uint64_t vm_id;
   VmInterface interface;
+  /// The programs set it to 1, which disables the port, if another station uses the VM's address.
+  /// The daemon clears it when it ends the VM's flows.
+  uint32_t has_other_guest;
 };
 
 /// The indexes of the VMs that have a slice of a lease. A 0 ends the list.

@@ -53,7 +53,7 @@ const VmPort* load_port(uint32_t vm_index, PacketState& state) {
   }
   state.port_version = flow::load_shared(port->version);
   state.interface = port->interface;
-  return state.port_version % 2 != 0 ? port : nullptr;
+  return state.port_version % 2 != 0 && port->has_other_guest == 0 ? port : nullptr;
 }
 
 /// Returns null unless the VmState with the port's index belongs to the port's VM.
@@ -268,16 +268,40 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   return send_to_next_hop(buffer, next_hop != nullptr ? *next_hop : route.next_hop);
 }
 
+/// Another station has sent a frame to the gateway from `address`. If that is the VM's, a guest has
+/// replaced the VM's on its device, and must get no reply, even if no daemon ends the flows (P1).
+void record_other_station(const VmPort& port, const PacketState& state,
+                          BigEndian<uint32_t> address) {
+  const flow::VmState* vm = find_attached_vm(port, state);
+  if (vm != nullptr && address.get() == vm->address) {
+    flow::store_shared(const_cast<VmPort&>(port).has_other_guest, 1);
+  }
+}
+
+/// Answers the guest's request for its gateway if the daemon is dead.
+int handle_arp_frame(__sk_buff& buffer, const AgentSettings& settings, const VmPort& port,
+                     const PacketState& state) {
+  alignas(8) ArpMessage request{};
+  if (!load_gateway_request(buffer, state.interface, request)) {
+    return kContinue;
+  }
+  if (!is_same_mac_address(request.sender_mac_address, state.interface.ethernet.destination)) {
+    record_other_station(port, state, request.sender_address);
+    return kContinue;
+  }
+  return read_clock() > settings.daemon_deadline_ns &&
+                 replace_with_arp_reply(buffer, state.interface, request)
+             ? send_to_vm(buffer, state.interface, /*may_redirect_to_peer=*/false)
+             : kContinue;
+}
+
 int handle_vm_frame(__sk_buff& buffer, const VmPort& port, PacketState& state) {
   AgentSettings* settings = find_element(settings_map, 0);
   if (settings == nullptr) {
     return kContinue;
   }
   if (!prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders))) {
-    const bool is_answered = read_clock() > settings->daemon_deadline_ns &&
-                             replace_with_arp_reply(buffer, state.interface);
-    return is_answered ? send_to_vm(buffer, state.interface, /*may_redirect_to_peer=*/false)
-                       : kContinue;
+    return handle_arp_frame(buffer, *settings, port, state);
   }
   const auto* ethernet = find_header<EthernetAddresses>(buffer, 0);
   if (ethernet == nullptr ||
@@ -286,6 +310,9 @@ int handle_vm_frame(__sk_buff& buffer, const VmPort& port, PacketState& state) {
     return kContinue;
   }
   if (!is_same_mac_address(ethernet->source, state.interface.ethernet.destination)) {
+    if (const auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize)) {
+      record_other_station(port, state, ip->source);
+    }
     return pass_to_daemon(SlowPathReason::UnknownSender);
   }
   return handle_vm_packet(buffer, *settings, port, state);

@@ -107,16 +107,17 @@ struct [[gnu::packed]] ArpMessage {
   BigEndian<uint32_t> target_address;
 };
 
-/// Returns false and changes nothing unless the frame is the guest's request for its gateway.
-inline bool replace_with_arp_reply(__sk_buff& buffer, const VmInterface& vm) {
-  alignas(8) ArpMessage message{};
-  if (buffer.protocol != convert_byte_order(uint16_t{ETH_P_ARP}) || buffer.vlan_present != 0 ||
-      call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kEthernetHeaderSize, &message,
-                                           sizeof message) != 0 ||
-      message.kind.get() != ArpMessage::kRequest || message.target_address.raw != vm.next_hop.raw ||
-      !is_same_mac_address(message.sender_mac_address, vm.ethernet.destination)) {
-    return false;
-  }
+/// Returns false unless the frame is an ARP request for the VM's gateway.
+inline bool load_gateway_request(__sk_buff& buffer, const VmInterface& vm, ArpMessage& message) {
+  return buffer.protocol == convert_byte_order(uint16_t{ETH_P_ARP}) && buffer.vlan_present == 0 &&
+         call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kEthernetHeaderSize, &message,
+                                              sizeof message) == 0 &&
+         message.kind.get() == ArpMessage::kRequest &&
+         message.target_address.raw == vm.next_hop.raw;
+}
+
+/// `message` is a result of load_gateway_request.
+inline bool replace_with_arp_reply(__sk_buff& buffer, const VmInterface& vm, ArpMessage& message) {
   message.kind.set(ArpMessage::kReply);
   message.target_address = message.sender_address;
   message.sender_address = vm.next_hop;

@@ -30,12 +30,17 @@ bool EthernetGateway::accept_ipv4_frame(std::span<const std::uint8_t> frame) {
   const auto& ethernet = view_header<EthernetHeader>(frame.data());
   // Replies to a group address would reach every station on a bridge.
   if (ethernet.type.get() != kEtherTypeIpv4 || ethernet.destination != outgoing_header_.source ||
-      !is_unicast(ethernet.source) || !accept_station(ethernet.source)) {
+      !is_unicast(ethernet.source)) {
     return false;
   }
   const auto packet = frame.subspan(sizeof(EthernetHeader));
-  if (packet.size() >= sizeof(Ipv4Header) &&
-      view_header<Ipv4Header>(packet.data()).source.get() == vm_address_.get_value()) {
+  const bool has_vm_address =
+      packet.size() >= sizeof(Ipv4Header) &&
+      view_header<Ipv4Header>(packet.data()).source.get() == vm_address_.get_value();
+  if (!accept_station(ethernet.source, has_vm_address)) {
+    return false;
+  }
+  if (has_vm_address) {
     set_vm_mac_address(ethernet.source);
   }
   return true;
@@ -49,7 +54,8 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(std::span<const std:
   if (request.ethernet.type.get() != kEtherTypeArp || request.kind.get() != ArpFrame::kRequest ||
       request.sender_address.get() != vm_address_.get_value() ||
       request.target_address.get() != next_hop_.get_value() ||
-      !is_unicast(request.sender_mac_address) || !accept_station(request.sender_mac_address)) {
+      !is_unicast(request.sender_mac_address) ||
+      !accept_station(request.sender_mac_address, /*has_vm_address=*/true)) {
     return std::nullopt;
   }
   ArpFrame reply{
@@ -62,13 +68,16 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(std::span<const std:
   return reply;
 }
 
-bool EthernetGateway::accept_station(const MacAddress& mac_address) {
+bool EthernetGateway::accept_station(const MacAddress& mac_address, bool has_vm_address) {
   const MacAddress& vm_mac_address = outgoing_header_.destination;
   if (!is_pinned_ || mac_address == vm_mac_address || !is_unicast(vm_mac_address)) [[likely]] {
     refused_station_.reset();
     return true;
   }
-  refused_station_ = mac_address;
+  if (has_vm_address) {
+    has_station_changed_ |= !refused_station_;
+    refused_station_ = mac_address;
+  }
   ++refused_frame_count_;
   return false;
 }

@@ -69,12 +69,12 @@ class EthernetGateway {
 
   /// Makes the VM's MAC address final once it is known. Other stations' frames are then refused.
   void pin_vm_mac_address() { is_pinned_ = true; }
-  /// Returns the refused station, if it has sent a frame since the VM's last one.
+  /// Returns the refused station, if it has used the VM's address since the VM's last frame.
   const std::optional<MacAddress>& get_refused_station() const { return refused_station_; }
   std::uint64_t get_refused_frame_count() const { return refused_frame_count_; }
 
  private:
-  bool accept_station(const MacAddress& mac_address);
+  bool accept_station(const MacAddress& mac_address, bool has_vm_address);
 
   Ipv4Address vm_address_;
   Ipv4Address next_hop_;

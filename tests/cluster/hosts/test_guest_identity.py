@@ -8,6 +8,7 @@ from attachments import (FAST_PATH_MODES, PUBLIC_ADDRESSES, UdpFlow, declare_vm,
                          start_region, wait_for_guest)
 from dev_cluster import wait_until
 
+ETH_P_IP = 0x0800
 GUEST_MAC_ADDRESSES = {"shop": "52:54:00:00:00:0a", "lab": "52:54:00:00:00:0b"}
 
 
@@ -78,21 +79,35 @@ def test_libvirt_guest_that_forges_its_predecessors_mac_address_is_refused(clust
     assert_both_guests_are_refused(cluster)
 
 
-def test_other_guest_on_the_same_device_is_refused_while_the_agent_is_dead(cluster):
+@pytest.mark.parametrize("first_frame", ["arp", "ipv4"])
+def test_other_guest_on_the_same_device_is_refused_while_the_agent_is_dead(cluster, first_frame):
     flow = UdpFlow.open(cluster, "shop")
-    run_ip_commands(cluster, "shop", "neigh replace 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0")
     original_address = get_link(cluster, "shop", "eth0")["address"]
     wait_for_guest(cluster, "lab")
 
     cluster.run_cli("dev", "kill", "host-0")
     run_ip_commands(cluster, "shop", "link set eth0 address 52:54:00:00:00:99",
-                    "neigh replace 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0")
+                    *["neigh replace 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0"] * (first_frame == "ipv4"))
     assert not flow.passes_request()
     assert not flow.passes_reply()
     assert not UdpFlow(cluster, cluster.create_socket("shop", socket.SOCK_DGRAM)).passes_request()
 
     cluster.run_cli("dev", "start", "host-0")
     wait_for_guest(cluster, "lab")
+    assert not flow.passes_reply()
     assert not flow.passes_request()
     run_ip_commands(cluster, "shop", f"link set eth0 address {original_address}")
     wait_until(flow.passes_both)
+
+
+def test_other_guest_on_the_same_device_ends_the_flows_of_the_first(cluster):
+    flow = UdpFlow.open(cluster, "shop")
+    run_ip_commands(cluster, "shop", "link set eth0 address 52:54:00:00:00:99 promisc on")
+    assert not flow.passes_request()  # Only its ARP request is sent.
+    wait_until(lambda: "belongs to another guest" in cluster.run_cli("diagnose", "vm", "shop", check=False).stdout)
+
+    with cluster.create_socket("shop", socket.SOCK_DGRAM, socket.htons(ETH_P_IP), socket.AF_PACKET) as capture:
+        flow.server.sendto(b"late reply", flow.public_endpoint)
+        capture.settimeout(0.5)
+        with pytest.raises(TimeoutError):
+            capture.recv(100)

@@ -2,13 +2,14 @@
 
 import itertools
 import json
+import re
 import socket
 
 import pytest
 
 from attachments import (FAST_PATH_MODES, UdpFlow, declare_vm, get_link, receive_token, run_ip_commands, start_region,
                          wait_for_guest)
-from dev_cluster import DevCluster, can_create_namespaces, wait_until
+from dev_cluster import KERNEL_VERSION, DevCluster, can_create_namespaces, wait_until
 from tcp_pairs import TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
 VM_INDEXES = itertools.count(1)
@@ -22,7 +23,7 @@ def make_nft_command(family, hook, match):
 
 def make_tc_command(direction, port_offset):
     """A classic BPF filter that drops the frames with {port} at `port_offset`."""
-    return (f"tc qdisc add dev {{interface}} clsact; tc filter add dev {{interface}} {direction} bpf da "
+    return (f"tc qdisc replace dev {{interface}} clsact; tc filter add dev {{interface}} {direction} bpf da "
             f"bytecode '4,40 0 0 {port_offset},21 0 1 {{port}},6 0 0 2,6 0 0 0'")
 
 
@@ -124,7 +125,7 @@ def test_new_rule_stops_its_flow_and_no_other(cluster, create_vm, bridge, direct
     vm.run_on_host(command, port=denied.server_port)
 
     wait_until(lambda: not passes(denied) and allowed.passes_both(), timeout=10, description="the rule to apply")
-    assert_kernel_forwards(cluster, UdpFlow.open(cluster, vm.name))
+    assert_kernel_forwards(cluster, allowed)
     assert_connected(pair)
     assert not passes(denied)
     assert allowed.public_endpoint == public_endpoint
@@ -139,13 +140,56 @@ def test_qdiscs_carry_every_byte_in_both_directions(cluster, create_vm, bridge):
     wait_for_path(cluster, "transmit")
     vm.run_on_host("ip link add shaper up type ifb;"
                    "tc qdisc add dev shaper root tbf rate 2gbit burst 1mb latency 100ms;"
-                   "tc qdisc add dev {interface} handle ffff: ingress; tc filter add dev {interface} parent ffff: "
+                   "tc qdisc replace dev {interface} clsact; tc filter add dev {interface} ingress "
                    "protocol all u32 match u32 0 0 action mirred egress redirect dev shaper")
     wait_for_path(cluster, "gateway_port" if bridge else "user_space")
     assert_bulk_transfer_is_intact(pair)
 
     for device in vm.interface, "shaper":
         assert json.loads(vm.run_on_host(f"tc -json -stats qdisc show dev {device} root"))[0]["bytes"] > TRANSFER_SIZE
+
+
+def test_libvirts_policer_sees_every_request(cluster, create_vm):
+    vm = create_vm("br0")
+    vm.run_on_host("tc qdisc replace dev {interface} clsact")
+    if cluster.run_in("host-0", *f"tc filter add dev {vm.interface} ingress protocol all u32 match u32 0 0 police "
+                      "rate 1gbit burst 10mb mtu 64kb drop flowid :1".split(), check=False).returncode != 0:
+        pytest.skip("the kernel has no CONFIG_NET_ACT_POLICE")
+    wait_for_path(cluster, "gateway_port")
+    flow = UdpFlow.open(cluster, vm.name)
+    assert_kernel_forwards(cluster, flow)
+
+    for _ in range(100):
+        wait_until(flow.passes_request)
+
+    statistics = vm.run_on_host("tc -stats filter show dev {interface} ingress")
+    assert int(re.findall(r"bytes (\d+) pkt", statistics)[0]) >= 100
+
+
+def test_libvirt_can_replace_the_ingress_qdisc_of_an_attached_tap(cluster):
+    run_ip_commands(cluster, "host-0", "tuntap add guest0 mode tap", "link set guest0 up")
+    declare_vm(cluster, "guest", "10.0.1.1", "guest0")
+    wait_for_path(cluster, "direct")
+    if cluster.has_fast_path and KERNEL_VERSION < (6, 6):
+        wait_until(lambda: "blocknat" in cluster.run_in("host-0", *"tc filter show dev guest0 ingress".split()).stdout)
+
+    cluster.run_in("host-0", "sh", "-c", "tc qdisc del dev guest0 ingress; tc qdisc add dev guest0 ingress")
+
+    cluster.run_cli("delete", "--yes", "vms", "guest")
+
+
+def test_gateway_port_follows_the_vlan_of_its_vm(cluster, create_vm):
+    if cluster.run_in("host-0", *"ip link set br0 type bridge vlan_filtering 1".split(), check=False).returncode != 0:
+        pytest.skip("the kernel has no CONFIG_BRIDGE_VLAN_FILTERING")
+    vm = create_vm("br0")
+    flow = UdpFlow.open(cluster, vm.name)
+    vm.run_on_host(make_nft_command("bridge", "forward", "ether type ip6"))
+    wait_for_path(cluster, "gateway_port")
+
+    vm.run_on_host("bridge vlan add dev {interface} vid 7 pvid untagged; bridge vlan del dev {interface} vid 1")
+
+    wait_until(flow.passes_reply)
+    assert_kernel_forwards(cluster, flow)
 
 
 def test_qdisc_of_the_agents_tap_carries_every_request(cluster, create_vm):
@@ -179,11 +223,34 @@ def test_stateful_security_group_sees_both_directions_and_survives_reloads(clust
     wait_until(lambda: not vm.run_on_host("nft list tables"), description="the agent to delete its table")
 
 
+@pytest.mark.parametrize("bridge", [None, "br0"])
+def test_rules_apply_and_flows_continue_across_a_crash_of_the_agent(cluster, create_vm, bridge):
+    vm = create_vm(bridge)
+    denied, allowed = UdpFlow.open(cluster, vm.name), UdpFlow.open(cluster, vm.name)
+    public_endpoint = allowed.public_endpoint
+
+    cluster.run_cli("dev", "kill", "host-0")
+    vm.run_on_host(INTERFACE_RULES["netdev-ingress"][1], port=denied.server_port)
+    cluster.run_cli("dev", "start", "host-0")
+    wait_until(lambda: not denied.passes_request() and allowed.passes_both())
+    assert_kernel_forwards(cluster, allowed)
+
+    cluster.run_cli("dev", "kill", "host-0")
+    try:
+        if cluster.has_fast_path:
+            wait_until(allowed.passes_both)
+        assert not denied.passes_request()
+    finally:
+        cluster.run_cli("dev", "start", "host-0")
+    wait_until(allowed.passes_reply)
+    assert allowed.public_endpoint == public_endpoint
+
+
 def test_rules_that_nat_traffic_does_not_pass_keep_the_direct_path(cluster, create_vm):
     vm = create_vm("br0")
     vm.run_on_host(make_nft_command("bridge", "input", "iifname {interface}") + ";"
                    + make_nft_command("netdev", "ingress device br0", "ether type ip") + ";"
-                   "tc qdisc add dev {interface} root noqueue; tc qdisc add dev {interface} ingress")
+                   "tc qdisc add dev {interface} root noqueue; tc qdisc replace dev {interface} clsact")
 
     create_vm("br0")  # The agent reads all rules before it attaches a VM.
 

@@ -13,6 +13,7 @@ from attachments import (FAST_PATH_MODES, LIBVIRT_HOOK, PUBLIC_ADDRESSES, UdpFlo
 from dev_cluster import wait_until
 from network_namespace import NetworkNamespace
 
+MAC_ADDRESS = "52:54:00:00:00:0a"
 VIRSH_MOCK = """#!/bin/sh
 cd "$(dirname "$0")"
 echo "$1" >> calls
@@ -41,6 +42,11 @@ class Guest:
         return (f'<domain><name>{self.name}</name><uuid>{self.uuid}</uuid><metadata><nat xmlns="urn:blocknat:libvirt:1"'
                 f' gateway="{self.gateway}" address="10.0.0.5" {self.metadata}/></metadata>'
                 f"<devices>{interfaces}</devices></domain>")
+
+    def configure_nic(self, device, mac=MAC_ADDRESS):
+        self.namespace.run_script(f"ip link set {device} up; ip address add 10.0.0.5/32 dev {device};"
+                                  f"ip route replace default via 169.254.1.1 dev {device} onlink")
+        self.nics[mac] = device
 
     def open_flow(self, cluster):
         return UdpFlow(cluster, self.namespace.call(lambda: socket.socket(socket.AF_INET, socket.SOCK_DGRAM)))
@@ -77,12 +83,10 @@ class Hypervisor:
         if not domain.exists():
             staging.rename(domain)
 
-    def plug_nic(self, guest, device, mac="52:54:00:00:00:0a"):
+    def plug_nic(self, guest, device, mac=MAC_ADDRESS):
         run_ip_commands(self.cluster, self.host_name,
                         f"link add {device} up type veth peer name {device} address {mac} netns {guest.namespace.path}")
-        guest.namespace.run_script(f"ip link set {device} up; ip address add 10.0.0.5/32 dev {device};"
-                                   f"ip route replace default via 169.254.1.1 dev {device} onlink")
-        guest.nics[mac] = device
+        guest.configure_nic(device, mac)
 
     def start_guest(self, guest, device, state="running (booted)"):
         self.plug_nic(guest, device)
@@ -224,11 +228,32 @@ def test_declarations_of_the_previous_hook_keep_their_flows_and_give_no_guest_an
     wait_until(flow.passes_reply)
 
     hypervisor.stop_watcher()
-    hypervisor.destroy_guest(shop)
-    hypervisor.start_guest(lab, "vnet0")
+    shutil.rmtree(hypervisor.directory / "domains" / shop.uuid)
+    shop.namespace.run_script(f"ip link set vnet0 netns {lab.namespace.path}")
+    lab.configure_nic("vnet0")
+    hypervisor.set_state(lab, "running (booted)")
+    hypervisor.run_hook(lab, "started")
     lab.assert_uses_own_gateway(cluster)
     hypervisor.run_hook(shop, "release")
     wait_until(lambda: get_hosts(cluster) == {"db": "host-0"})
+
+
+def test_restart_of_a_guest_does_not_lift_its_suspension(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    guest = create_guest("web", "shop")
+    hypervisor.start_guest(guest, "vnet0")
+    guest.assert_uses_own_gateway(cluster)
+    cluster.run_cli("vm", "suspend", "web", "--yes", "--wait")
+
+    hypervisor.destroy_guest(guest)
+    hypervisor.run_hook(guest, "release")
+    hypervisor.wait_for_scan()
+    hypervisor.start_guest(guest, "vnet1")
+    hypervisor.wait_for_scan()
+
+    assert not guest.open_flow(cluster).passes_request()
+    cluster.run_cli("vm", "resume", "web")
+    guest.assert_uses_own_gateway(cluster)
 
 
 def test_hook_renews_its_certificate_and_never_fails_a_guest(start_hypervisors, create_guest):

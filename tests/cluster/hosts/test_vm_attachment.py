@@ -1,24 +1,31 @@
 """The ways in which a VM's interface reaches the agent."""
 
+import fcntl
 import hashlib
 import http.server
 import json
 import os
 import pathlib
+import select
 import shutil
 import socket
 import socketserver
+import struct
 import subprocess
 import threading
 
 import pytest
+from scapy.layers.inet import IP, UDP
+from scapy.layers.l2 import Ether
 
-from attachments import declare_vm, run_ip_commands
+from attachments import declare_vm, receive_token, run_ip_commands
 from dev_cluster import wait_until
+from network_namespace import IFF_NO_PI, TUNSETIFF
 
 SERVER_ADDRESS = "198.51.100.1"
 PUBLIC_ADDRESS = "203.0.113.1"
 IPXE_KERNEL = pathlib.Path("/boot/ipxe.lkrn")
+IFF_TAP = 0x0002
 ETH_P_IP = 0x0800
 UDP_SEGMENT = 103
 
@@ -145,6 +152,28 @@ def test_new_interface_with_same_name_gets_no_reply_of_old_one(cluster):
     client.sendto(b"request", server.getsockname())
     server.sendto(b"new reply", server.recvfrom(64)[1])
     assert client.recv(64) == b"new reply"
+
+
+def test_next_process_on_a_persistent_tap_gets_no_reply_of_the_previous_one(cluster):
+    def open_tap():
+        descriptor = os.open("/dev/net/tun", os.O_RDWR)
+        fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", b"guest7", IFF_TAP | IFF_NO_PI))
+        return open(descriptor, "r+b", buffering=0)
+
+    run_ip_commands(cluster, "host-0", "tuntap add guest7 mode tap", "link set guest7 up")
+    declare_vm(cluster, "persistent", "10.0.7.1", "guest7")
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind((SERVER_ADDRESS, 0))
+    request = bytes(Ether(src="52:54:00:00:07:01", dst="02:62:0a:00:07:01") / IP(src="10.0.7.1", dst=SERVER_ADDRESS)
+                    / UDP(sport=5000, dport=server.getsockname()[1]) / b"request")
+    with cluster.call_in("host-0", open_tap) as tap:
+        public_endpoint = wait_until(lambda: tap.write(request) and receive_token(server, b"request", timeout=0.3))
+        live_flow_count = cluster.get_metric("host-0", "blocknat_agent_live_flows")
+
+    with cluster.call_in("host-0", open_tap) as tap:
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_live_flows") < live_flow_count, timeout=10)
+        server.sendto(b"late reply", public_endpoint)
+        assert not select.select([tap], [], [], 0.5)[0]
 
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64") or not IPXE_KERNEL.exists(), reason="needs QEMU and iPXE")

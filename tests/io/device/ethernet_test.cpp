@@ -68,10 +68,13 @@ TEST_F(EthernetGatewayTest, PinnedGatewayRefusesEveryStationAfterTheFirst) {
   gateway.pin_vm_mac_address();
   ASSERT_TRUE(send_ipv4_frame(kNeighborMac, kVmAddress, kGatewayMac));
 
-  EXPECT_FALSE(send_ipv4_frame(kVmMac, kVmAddress, kGatewayMac));
+  EXPECT_FALSE(send_ipv4_frame(kVmMac, kNeighborAddress, kGatewayMac));
+  EXPECT_FALSE(gateway.take_station_change());
   EXPECT_FALSE(send_arp_request(kVmAddress, kNextHop));
+  EXPECT_TRUE(gateway.take_station_change());
+  EXPECT_FALSE(send_ipv4_frame(kVmMac, kVmAddress, kGatewayMac));
   EXPECT_EQ(gateway.get_refused_station(), kVmMac);
-  EXPECT_EQ(gateway.get_refused_frame_count(), 2);
+  EXPECT_EQ(gateway.get_refused_frame_count(), 3);
 
   EXPECT_TRUE(send_ipv4_frame(kNeighborMac, kVmAddress, kGatewayMac));
   EXPECT_FALSE(gateway.get_refused_station());
