@@ -67,6 +67,18 @@ def test_backup_of_a_release_is_valid(cluster, release_directory):
     assert summary.items() >= read_expected(release_directory)["backup"].items()
 
 
+@for_each_release
+def test_backup_of_a_release_is_restored_into_a_new_cluster(cluster, release_directory):
+    admin = cluster.deploy().admin
+    old_lease_ids = wait_until(cluster.get_lease_ids) | set(read_expected(release_directory)["lease_ids"])
+
+    admin.run_cli("backup", "restore", release_directory / "region.backup", "--yes")
+
+    wait_until(lambda: "blog" in admin.run_cli("get", "gateways"), timeout=60)
+    cluster.declare_region()
+    wait_until(lambda: cluster.get_lease_ids() - old_lease_ids, timeout=60)
+
+
 def test_unknown_format_versions_are_reported(cluster):
     release_directory = RELEASE_DIRECTORIES[0]
     backup_path = cluster.admin.directory / "newer.backup"

@@ -120,6 +120,11 @@ class InstalledCluster:
         self.border.start_daemon("border")
         self.host.join(self.create_token("agent", "host-0"), "--underlay", self.host.address)
         self.start_agent()
+        self.declare_region()
+        self.wait_until_healthy()
+        return self
+
+    def declare_region(self):
         self.apply({
             "borders": [{"name": "border-0", "underlay": self.border.address}],
             "hosts": [{"name": "host-0", "underlay": self.host.address}],
@@ -128,8 +133,6 @@ class InstalledCluster:
             "vms": [{"name": "vm-0", "gateway": "shop", "host": "host-0", "address": "10.0.0.5",
                      "interface": f"udp:{self.prefix}.4.1:7420/1"}],
         })
-        self.wait_until_healthy()
-        return self
 
     def start_agent(self):
         self.host.start_daemon("agent", "--link", self.host.address)
