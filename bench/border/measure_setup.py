@@ -65,7 +65,8 @@ def measure_death(cluster: Any, servers: dict[str, socket.socket], border_index:
     start_time = math.ceil(time.time()) + 3
     with contextlib.ExitStack() as repairs:
         inject_fault(cluster, border_index, MACHINE_DEATH, start_time, repairs)
-        return dict(cluster.call_in("vm-0", lambda: run_clients(servers, rate, start_time)))
+        durations = cluster.call_in("vm-0", lambda: run_clients(servers, rate, start_time))
+    return dict(durations)
 
 
 def main() -> None:

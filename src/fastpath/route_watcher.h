@@ -12,8 +12,6 @@
 #include "io/event_loop.h"
 #include "io/file_descriptor.h"
 
-
-
 namespace blocknat::fastpath {
 
 /// The part of the kernel's routing state that has changed.
