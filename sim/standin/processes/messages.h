@@ -19,14 +19,15 @@ enum class CommandType : std::uint8_t {
   StartControllers,
   StartBorders,
   StartAgents,
+  AwaitRoutes,
   StartTraffic,
   StartFault,
   EndFault,
   SendResults,
   Exit
 };
-BOOST_DESCRIBE_ENUM(CommandType, StartControllers, StartBorders, StartAgents, StartTraffic,
-                    StartFault, EndFault, SendResults, Exit)
+BOOST_DESCRIBE_ENUM(CommandType, StartControllers, StartBorders, StartAgents, AwaitRoutes,
+                    StartTraffic, StartFault, EndFault, SendResults, Exit)
 
 /// Traffic starts this long after the StartTraffic command.
 inline constexpr Duration kStartDelay = 200ms;
@@ -45,7 +46,8 @@ BOOST_DESCRIBE_STRUCT(Command, (), (type, start_time_ns, fault_index, targets, e
 enum class NoticeType : std::uint8_t {
   /// The first message, with `kind` and `fingerprint`.
   Hello,
-  /// A supervisor's nodes are ready, or a VM worker's connections all have an outcome.
+  /// A supervisor's nodes are ready, a router port's border is announced, or a VM worker's
+  /// connections all have an outcome.
   Done,
   /// `error` says what failed.
   Failure,

@@ -84,6 +84,10 @@ class Coordinator {
         start_nodes(CommandType::StartBorders, fmt::format("{} borders", layout.borders.size())));
     BLOCKNAT_RETURN_IF_ERROR(start_nodes(CommandType::StartAgents,
                                          fmt::format("{} agent processes", layout.agents.size())));
+    // A BFD session can take a second to come up.
+    participants_.send_command({.type = CommandType::AwaitRoutes}, ParticipantKind::RouterPort);
+    BLOCKNAT_RETURN_IF_ERROR(participants_.wait_until_done(
+        ParticipantKind::RouterPort, kStepTimeout, "the borders' BFD sessions"));
     // During faults a request must soon move on from a paused controller.
     return api::ApiClient::create(client_context, {.retry_timeout = 1s, .request_timeout = 3s});
   }

@@ -49,6 +49,10 @@ class RouterPort final : public TrafficWorker {
   void flush_packets() override { bundler_.flush(); }
   Duration advance_time(Duration /*run_time*/) override { return Duration::max(); }
 
+  void handle_command(const Command& command) override {
+    is_route_awaited_ |= command.type == CommandType::AwaitRoutes;
+  }
+
   bool receive_packets() override {
     const MonotonicTime current_time = get_monotonic_time();
     const bool is_drained = drain_socket(
@@ -116,6 +120,9 @@ class RouterPort final : public TrafficWorker {
         send_notice({.type = NoticeType::Failure, .error = status.error().message});
       }
     }
+    if (state != link::HelloState::Down && std::exchange(is_route_awaited_, false)) {
+      send_notice({.type = NoticeType::Done});
+    }
     if (std::exchange(announced_state_, state) != state || current_time >= next_hello_time_) {
       next_hello_time_ = current_time + link::kHelloInterval;
       for (const WorkerSpec& worker : context_.layout.internet_workers) {
@@ -129,6 +136,7 @@ class RouterPort final : public TrafficWorker {
   Bundler bundler_{*socket_};
   std::unique_ptr<RoutingDaemon> routing_daemon_;
   link::HelloState announced_state_ = link::HelloState::Down;
+  bool is_route_awaited_ = false;
   MonotonicTime next_poll_time_;
   MonotonicTime next_hello_time_;
   MonotonicTime hold_deadline_;
