@@ -39,3 +39,15 @@ All sockets used to share one sequence clock, so TIME_WAIT accepted every reused
 challenge ACKs, `scenarios/ports/time-wait.yaml` shows on 0.1.0 what real servers showed: a set-up p99 of 1.008 s, and 29% of
 connections failed with `tcp_rfc1337`. A first version failed 29% without that setting too. It ignored the resets that the
 NAT itself sends in answer to a challenge ACK, and those end TIME_WAIT like the VM's own.
+
+## Test programs
+
+Fault injection could have been a build option, but then the tests would run other object files than users do. Instead each daemon is
+linked twice from the same libraries, and weak definitions leave the deployed one without faults. The simulator uses the test
+programs only for network faults and packed hosts. One effect was unexpected: development clusters had always relayed etcd's peer
+traffic through the controller, because the launcher passed `--link-faults` to every node. They now connect as deployments do.
+
+## Costs of a large run
+
+100 hosts with 2,048 TAP devices are created in 7 s. Ending the run took 80 s: Linux waits for an RCU grace period under the RTNL lock for each
+tc link, about 30 ms, and that stalls netlink on the whole machine.
