@@ -49,6 +49,10 @@ finish, the agent discards it.
 - A guest's tunnel is recognized by an IP packet that ends with the datagram. The search now covers the
   whole payload, which was being copied anyway, and checks one more header field to keep false matches
   near 1 in 50,000 (computed). No helper reveals a pending checksum's position without cancelling it.
+- UDP segmentation offload stays in the kernel only with direct egress. In the tunnel, a border behind virtual
+  devices would get the packet unsplit, in a socket that does not report its segment size; that needs a
+  change of the borders and a feature gate. A program cannot tell segmentation from fragmentation
+  offload, so such a packet always gets an IP identification from its VM's ports.
 
 ## What went wrong
 
@@ -67,12 +71,17 @@ inflates every time below.
 | | 0.1.0 | Now |
 | --- | --- | --- |
 | Flows opened in the kernel, average host | 2.6% | All but each guest's first: 99.84% after 25 s |
-| Daemon CPU per connection there | 175 µs | 23 µs; 35 µs with the flow log and limits |
+| Daemon CPU per connection there | 175 µs | 15 and 23 µs; 35 µs with the flow log and limits |
 | Slowest TCP or UDP exchange during a reload, up to 3.3 million flows | | 5 ms, as without a reload |
 | Slowest ICMP echo during a reload: empty; 0.5 million; 3.3 million flows | 575 ms at 0.5 million | 28–42; 50–55; 69 and 410 ms |
 
+An agent that was killed and started 95 times in 25 s, at random moments and while one VM opened 200,000
+flows, kept its incarnation, and its neighbor lost none of 3,024 connections. A guest whose first packet
+comes while no agent runs has to wait for one, which learns its MAC address.
+
 The daemon misses its target of 10 µs. Without a flow log, none of its wake-ups is for a connection: of about 75 a
 second, 40 answer the echoes of two borders that have no other host to ask, and 30 are probes and their timers.
+At 20, 500 and 2,000 connections a second it used 6.6 to 8.3, 7.6 and 11.1 ms a second.
 
 The pause of the user-space path misses its target of 20 ms. Starting the program takes 13 ms there, before
 it reads an option. Nothing in the agent is proportional to the tables; the likely remainder is execve

@@ -61,7 +61,7 @@ groups:
       - alert: BlocknatHostRefusingConnections
         expr: >-
           rate(blocknat_agent_refusals_total{
-            reason=~"control_plane_down|grant_timeout|pending_queue_full|flow_table_full|overloaded|block_probation"
+            reason=~"control_plane_down|controllers_outdated|grant_timeout|pending_queue_full|flow_table_full|overloaded|block_probation"
           }[1m]) > 0
         for: 2m
         labels: {severity: critical}
@@ -210,6 +210,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The router does not return the address probes of {{ $value }} hosts.
+
+      - record: instance:blocknat_kernel_packets:rate5m
+        expr: >-
+          sum by (instance) (rate(blocknat_fast_path_packets_total[5m]))
+          + sum by (instance) (rate(blocknat_fast_path_slow_packets_total[5m]))
+
+      - record: instance_reason:blocknat_slow_packets:ratio
+        expr: >-
+          sum by (instance, reason) (rate(blocknat_fast_path_slow_packets_total[5m]))
+          / on (instance) group_left instance:blocknat_kernel_packets:rate5m
+
+      - alert: BlocknatFastPathBypassed
+        expr: >-
+          instance_reason:blocknat_slow_packets:ratio > 0.1
+          and on (instance) instance:blocknat_kernel_packets:rate5m > 1000
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Host {{ $labels.instance }} handles {{ $value | humanizePercentage }} of its packets in user space ({{ $labels.reason }}).
 
       - alert: BlocknatInboundFlood
         expr: avg_over_time(blocknat_agent_flood_limits[2m]) > 0.5

@@ -33,10 +33,10 @@ class UplinkPort final : public DevicePort {
 };
 
 /// Relays between a border's uplink device and the internet workers, to which it looks like the
-/// border's stand-in link.
+/// border's stand-in link. The routers ignore the hellos of a port that only carries direct egress.
 class RouterPort final : public TrafficWorker {
  public:
-  /// `routing_daemon` is null for a peer, whose border is always up.
+  /// `routing_daemon` is null if there is no border daemon. The port is then always up.
   RouterPort(const RunContext& context, FileDescriptor device,
              std::unique_ptr<DatagramSocket> socket, std::unique_ptr<RoutingDaemon> routing_daemon)
       : TrafficWorker(context, ParticipantKind::RouterPort,
@@ -48,6 +48,10 @@ class RouterPort final : public TrafficWorker {
  private:
   void flush_packets() override { bundler_.flush(); }
   Duration advance_time(Duration /*run_time*/) override { return Duration::max(); }
+
+  void handle_command(const Command& command) override {
+    is_route_awaited_ |= command.type == CommandType::AwaitRoutes;
+  }
 
   bool receive_packets() override {
     const MonotonicTime current_time = get_monotonic_time();
@@ -86,6 +90,7 @@ class RouterPort final : public TrafficWorker {
           continue;
         }
         const Endpoint worker = workers[hash_public_tuple(packet) % workers.size()].endpoint;
+        count_sent_packet();
         std::ranges::copy(packet, link::append_packet(bundler_, worker, 0, packet.size()));
       }
       if (!port_.has_backlog()) {
@@ -115,6 +120,9 @@ class RouterPort final : public TrafficWorker {
         send_notice({.type = NoticeType::Failure, .error = status.error().message});
       }
     }
+    if (state != link::HelloState::Down && std::exchange(is_route_awaited_, false)) {
+      send_notice({.type = NoticeType::Done});
+    }
     if (std::exchange(announced_state_, state) != state || current_time >= next_hello_time_) {
       next_hello_time_ = current_time + link::kHelloInterval;
       for (const WorkerSpec& worker : context_.layout.internet_workers) {
@@ -128,29 +136,40 @@ class RouterPort final : public TrafficWorker {
   Bundler bundler_{*socket_};
   std::unique_ptr<RoutingDaemon> routing_daemon_;
   link::HelloState announced_state_ = link::HelloState::Down;
+  bool is_route_awaited_ = false;
   MonotonicTime next_poll_time_;
   MonotonicTime next_hello_time_;
   MonotonicTime hold_deadline_;
 };
 
+Result<int> run_port(const RunContext& context, const std::string& device_name, Endpoint endpoint,
+                     std::unique_ptr<RoutingDaemon> routing_daemon) {
+  BLOCKNAT_ASSIGN_OR_RETURN(device, open_packet_socket(if_nametoindex(device_name.c_str()),
+                                                       kEtherTypeIpv4, kLinkMacAddress));
+  BLOCKNAT_ASSIGN_OR_RETURN(socket, DatagramSocket::open({.local = endpoint}));
+  return RouterPort(context, std::move(device), std::move(socket), std::move(routing_daemon))
+      .serve_coordinator();
+}
+
 }  // namespace
 
 Result<int> run_router_port(const RunContext& context, std::uint32_t border_index) {
-  const std::string device_name = get_fabric_port_name(
-      get_device_name(context.settings, DeviceRole::BorderUplink, border_index));
-  BLOCKNAT_ASSIGN_OR_RETURN(device, open_packet_socket(if_nametoindex(device_name.c_str()),
-                                                       kEtherTypeIpv4, kLinkMacAddress));
-  BLOCKNAT_ASSIGN_OR_RETURN(
-      socket, DatagramSocket::open({.local = context.layout.uplinks.at(border_index).endpoint}));
   std::unique_ptr<RoutingDaemon> routing_daemon;
   if (context.settings.nat == NatKind::Blocknat) {
     BLOCKNAT_ASSIGN_OR_RETURN(
-        daemon, open_node_namespace(context, context.layout.borders[border_index].name)
+        daemon, open_node_namespace(context, context.layout.borders.at(border_index).name)
                     .and_then(RoutingDaemon::start));
     routing_daemon = std::move(daemon);
   }
-  return RouterPort(context, std::move(device), std::move(socket), std::move(routing_daemon))
-      .serve_coordinator();
+  return run_port(context,
+                  get_fabric_port_name(
+                      get_device_name(context.settings, DeviceRole::BorderUplink, border_index)),
+                  context.layout.uplinks.at(border_index).endpoint, std::move(routing_daemon));
+}
+
+Result<int> run_egress_port(const RunContext& context, std::uint32_t machine_index) {
+  return run_port(context, kEgressPortName, context.layout.egress_ports.at(machine_index).endpoint,
+                  /*routing_daemon=*/nullptr);
 }
 
 }  // namespace blocknat::sim
