@@ -21,15 +21,15 @@ Repetition alone varies neither the multipath hash nor the test order, so we als
 | Certificate renewal (from reading) | It read the previous epoch when the next could already exist. | It reads the epoch before the fault. |
 | Launcher cleanup (from reading) | Another cluster can reuse the device's name. | It checks the device's index. |
 
-## Left as they are
+## Failures under load
 
-- **CPU starvation, at load averages above 200.** `borders-restart` had a reply gap of 2.2 s, `reassignment-after-revocation`
-  refused connections, and the audit's throttled agent did not run for 4.8 s and was revoked.
-- **Probably the kernel's RTNL lock, at a load average of 100.** All namespaces share it, and releasing a tcx link holds it for
-  an RCU grace period. A probe waited up to 1.7 s for it. The development router needs it to change a route, and an agent
-  to attach a VM. Within the same five seconds, one cluster had a reply gap of 2.07 s although its borders had
-  withdrawn in about 0.3 s, and another's agent stalled for 1.8 s while it attached a VM, and a datagram was lost. Both tests then
-  passed 40 of 40 runs, with gaps of 0.31 to 1.2 s.
+| Failure | Cause | State |
+| --- | --- | --- |
+| The audit's throttled agent was revoked, at a load average above 200 | It got no CPU for 4.8 s, and `host_timeout` is 4 s. | The audit raises `host_timeout` while it throttles an agent. |
+| An address transfer timed out, with three audits on three CPUs | The VM opened flows too slowly to need the streamed blocks, or its starved agent limited 10,000 streams as a flood. | The VM's floor is the whole address. The default run has 1,250 streams, and the extended one 10,000. |
+| An agent stalled for 1.8 s while it attached a VM, at a load average of 100 | Its packet thread waited for the RTNL lock, which all namespaces share. | Attaching has its own thread. |
+| A reply gap of 2.07 s in the same five seconds | Probably that lock again: the development router needs it to change a route. | Open. The test then passed 40 of 40 runs. |
+| `borders-restart` had a reply gap of 2.2 s and `reassignment-after-revocation` refused connections, at a load average above 200 | CPU starvation. Unlike the audit, the scenarios' checker does not subtract stalls. | Open |
 
 ## A restarted border that BIRD never announced
 

@@ -17,3 +17,12 @@ at once, the launcher may be killed with SIGKILL, and the simulator must not nee
 **Failure.** The first run lost every reply. The border gave its TUN device an address with `SIOCSIFADDR`
 and `SIOCSIFNETMASK`; the second call deletes and re-adds the address, and removing a device's last
 address flushes its routes. It would have deleted an operator's routes too. It now uses netlink.
+
+## Starting 100 hosts with 20 VMs each
+
+The start took 204 s, and the target is 20 s. Each VM cost three `ip` processes in sequence, about 17 ms on a busy machine. Loopback is
+now set up in the launcher, and 16 threads connect VMs: 15 hosts took 4.0 s instead of 8.1 s (one run each, on three busy CPUs).
+
+On an idle 32-core machine, 100 hosts now take 54 s, in one run: 14 s until the first agent starts, 7 s to start the agents, and 31 s until
+all are ready. `dev down` takes 28 s. The last two were not profiled. They come to 15 ms a VM each, which suggests the RCU grace period that
+attaching or detaching a program takes under the routing lock, which all namespaces share.
