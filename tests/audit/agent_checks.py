@@ -14,9 +14,12 @@ MAX_LOST_SHARE = 0.1
 
 
 def get_failed_nodes(fault, host):
-    """Returns the nodes with which `host` cannot exchange packets during `fault`."""
+    """Returns the nodes with which `host` cannot exchange packets during `fault`.
+
+    It omits a killed border, which the kernel program must leave by itself.
+    """
     match fault.method, *fault.arguments:
-        case "kill_node" | "pause_node" | "partition_node", node, *_:
+        case "pause_node" | "partition_node", node, *_:
             return {node}
         case "partition_border_from_host", border, partitioned_host, *_ if partitioned_host == host:
             return {border}
@@ -37,7 +40,7 @@ def find_paused_losses(record, flow, pause):
     """Yields (start, duration) of each loss during `pause`, without the time in which the flow's borders had failed."""
     packets = record.flow_packets.get((flow.client, flow.port), [])
     for protected_start, protected_end in find_protected_intervals(record, flow, packets):
-        for loss_start, end in find_loss_intervals(flow, packets, min(protected_end, pause.end)):
+        for loss_start, end in find_loss_intervals(record, flow, packets, min(protected_end, pause.end)):
             start = max(protected_start, loss_start, pause.start)
             borders = find_flow_borders(record, packets, end)
             failures = [(fault.start, fault.end) for fault in record.get_events("fault")

@@ -1,11 +1,12 @@
 """Checks of flow survival, refusals and floors (P4, P5), with the signature of those in flow_checks."""
 
+import bisect
 import itertools
 import math
 
 from audit.capture import ACK, RST, SYN
 from audit.flood import Target
-from audit.payload import FRAGMENTED_SIZE, REQUEST_INTERVAL, Mode
+from audit.payload import FRAGMENTED_SIZE, REQUEST_INTERVAL, Kind, Mode
 from audit.record import get_duration_outside, group_by, merge_intervals
 from audit.region import BORDERS, CONTROLLERS, HOST_TIMEOUT, IDLE_TIMEOUT, QUARANTINE
 
@@ -40,17 +41,40 @@ def find_unanswered_requests(packets):
         yield requests[0].time, requests[-1].time
 
 
-def find_loss_intervals(flow, packets, end):
+def find_undelivered_replies(transmissions, packets):
+    """Yields (start, end) for each run of the server's `transmissions` in which no reply reached the VM."""
+    arrival_times = [packet.time for packet in packets
+                     if not packet.is_outgoing and packet.tag and packet.tag.kind == Kind.REPLY]
+    for arrival_count, run in itertools.groupby(
+            transmissions, lambda packet: bisect.bisect_left(arrival_times, packet.time)):
+        # As with requests, the backoff before the transmission that arrived is not a loss.
+        if lost_times := [packet.time for packet in run][:-1 if arrival_count < len(arrival_times) else None]:
+            yield lost_times[0], lost_times[-1]
+
+
+def get_request_loss_limit(packets, end):
+    """Returns until when before `end` unanswered requests count as lost.
+
+    The backoff after the last one counts only if that was lost while other segments arrived.
+    """
+    request_time = max((packet.time for packet in packets if packet.is_outgoing and packet.tag and packet.time <= end),
+                       default=end)
+    offsets = [packet.time - request_time for packet in packets if not packet.is_outgoing]
+    was_path_up = all(any(0 < sign * offset < 2 * REQUEST_INTERVAL for offset in offsets) for sign in (-1, 1))
+    return end if was_path_up else min(end, request_time + REQUEST_INTERVAL)
+
+
+def find_loss_intervals(record, flow, packets, end):
     """Yields (start, end) for each time before `end` in which `flow` lost its replies.
 
     A TCP client sends probes at a fixed rate, so any silence counts, whether or not TCP retransmitted in it.
     """
     packets = [packet for packet in packets if not packet.is_error]
-    last_request_time = max((packet.time for packet in packets
-                             if packet.is_outgoing and packet.tag and packet.time <= end), default=end)
     for loss_start, loss_end in find_unanswered_requests(packets):
-        yield loss_start, min(loss_end, end, last_request_time + REQUEST_INTERVAL)
+        yield loss_start, min(loss_end, get_request_loss_limit(packets, end))
     if flow.protocol == "tcp":
+        for loss_start, loss_end in find_undelivered_replies(record.flow_replies[flow.client, flow.port], packets):
+            yield loss_start, min(loss_end, end, flow.end)
         arrival_times = [packet.time for packet in packets if not packet.is_outgoing and packet.time < flow.end]
         for previous_time, next_time in itertools.pairwise([*arrival_times, flow.end]):
             if next_time - previous_time > 2 * REQUEST_INTERVAL:
@@ -123,7 +147,7 @@ def check_flow_survival(record, statistics):
             for binding in record.flow_bindings[flow.client, flow.port][1:]:
                 if start < binding.first_departure and binding.first_arrival < min(end, flow.end + REQUEST_INTERVAL):
                     yield binding.first_arrival, f"an established flow changed its public endpoint: {binding}"
-            for loss_start, loss_end in find_loss_intervals(flow, packets, end):
+            for loss_start, loss_end in find_loss_intervals(record, flow, packets, end):
                 loss = get_duration_outside(max(loss_start, start), loss_end, get_loss_exemptions(record, flow))
                 statistics["max_reply_loss_ms"] = max(statistics["max_reply_loss_ms"], round(loss * 1000))
                 if loss > MAX_REPLY_LOSS:

@@ -173,6 +173,10 @@ class FaultInjector:
                 yield
             self.run_dev("resume", node)
 
+    def kill_agent(self, host):
+        with self.record_agent_interval("agent_kill", host):
+            self.run_dev("kill", host)
+
     @contextlib.contextmanager
     def prevent_revocation(self, host):
         self.apply_manifest(settings=dict(host_timeout="1h"))
@@ -236,7 +240,7 @@ class FaultInjector:
     def crash_without_revocation(self, host, duration):
         """No flow may end, because the flow table outlives the agent."""
         with self.prevent_revocation(host), self.record_agent_interval("stopped_agent", host):
-            self.run_dev("kill", host)
+            self.kill_agent(host)
             time.sleep(duration)
             self.run_dev("start", host)
             self.cluster.wait_for_listener(host, self.node_client.nodes[host]["metrics"].split(":")[1])
@@ -244,7 +248,7 @@ class FaultInjector:
     def crash_agent(self, host, duration):
         """The kernel program continues under leases that are revoked after host_timeout."""
         with self.record_disruption(host):
-            self.run_dev("kill", host)
+            self.kill_agent(host)
             time.sleep(duration)
             self.run_dev("start", host)
             return time.time()

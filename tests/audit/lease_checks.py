@@ -9,6 +9,7 @@ from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS, REUSE_DELAY
 MAX_CONVERGENCE_TIME = 10
 MAX_REPLICA_LAG = 2
 FINAL_TABLE_COUNT = 4
+FLOW_LOG_DELAY = 1  # The agent writes every 100 ms, unless it waits for a CPU.
 
 
 def get_active_blocks(snapshot):
@@ -125,7 +126,7 @@ def check_lease_history(record, statistics):
 def find_lease_ends(record):
     """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first.
 
-    It omits a lease that another one on the same host replaced: a VM may get its own block back at once.
+    It omits a lease that another one for the same VMs replaced: a VM may get its own block back at once.
     """
     ends, replaced_leases = {}, set()
     for node in CONTROLLERS:
@@ -133,7 +134,7 @@ def find_lease_ends(record):
             removed, added = previous.leases - current.leases, current.leases - previous.leases
             changed_ids = {lease.id for lease in added}
             for lease in (lease._replace(state="free") for lease in removed if lease.id not in changed_ids):
-                if any(other[1:5] == lease[1:5] for other in added):
+                if any(other[1:5] == lease[1:5] and other.owners == lease.owners for other in added):
                     replaced_leases.add(lease)
                 if lease not in ends or current.end < ends[lease][1]:
                     ends[lease] = previous.start, current.end
@@ -147,7 +148,7 @@ def check_lease_ends(record, statistics):
     """
     bindings = group_by(record.bindings, lambda binding: binding.endpoint)
     revoked_ids = {row[0] for event in record.get_events("leases") for row in event.added
-                   if Lease(*row).state != "leased"}
+                   if Lease(*row).state in ("fencing", "quarantined")}
     for lease, (last_seen, first_missed) in find_lease_ends(record).items():
         statistics["ended_leases"] += 1
         for port in range(lease.first_port, lease.first_port + lease.port_count):
@@ -192,6 +193,9 @@ def check_flow_log(record, statistics):
         names = [entry.vm for entry in entries.get((binding.protocol, "{}:{}".format(*binding.endpoint), port), [])]
         if record.clients[client].vm in names:
             statistics["logged_flows"] += 1
+        elif any(start - FLOW_LOG_DELAY < binding.first_arrival and binding.first_departure < end
+                 for start, end in record.get_client_intervals("agent_kill", client)):
+            statistics["flows_unlogged_at_crash"] += 1
         elif not has_gap and record.clients[client].has_flow_log and all(
                 binding.first_departure > restart_times.get(host, 0)
                 for host in record.get_assignments(client, "host", binding.first_departure, binding.first_arrival)):

@@ -65,7 +65,8 @@ class NodeClient:
     def get_leases(self, node):
         if node in CONTROLLERS:
             return frozenset(Lease(row["id"], row["address"], row["first_port"],
-                                   row["last_port"] - row["first_port"] + 1, row["host"], row["state"])
+                                   row["last_port"] - row["first_port"] + 1, row["host"], row["state"],
+                                   str(row.get("vms")))
                              for row in self.list_items(node, "leases"))
         # Unlike /readyz, this also holds for an agent that forwards without a controller.
         if not json.loads(self.send_request(node, "/status"))["ready"]:

@@ -22,6 +22,7 @@ class Lease(typing.NamedTuple):
     port_count: int
     host: str | None = None  # A border's table has no host names.
     state: str = "leased"
+    owners: str = ""
 
 
 class Snapshot(typing.NamedTuple):
@@ -139,6 +140,12 @@ class Record:
         return group_by((packet for packet in self.server_packets
                          if packet.is_outgoing and packet.tag and not packet.is_error),
                         lambda packet: (packet.protocol, packet.destination, packet.source))
+
+    @functools.cached_property
+    def flow_replies(self):
+        """{flow ID: each transmission of a reply by the server}."""
+        return group_by((packet for packet in self.server_packets if packet.is_outgoing and not packet.is_error
+                         and packet.tag and packet.tag.kind == Kind.REPLY), lambda packet: packet.tag.flow_id)
 
     @functools.cached_property
     def snapshots(self):

@@ -113,6 +113,15 @@ class RecordBuilder:
         self.record.flows[-1].end, self.record.flows[-1].stalls = end, stalls
         return self
 
+    def add_undelivered_replies(self, times):
+        """Client 1's TCP flow gets pure ACKs throughout, and not the reply that the server sends at `times`."""
+        for time in times:
+            self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1025), "tcp", tag=build_tag(Kind.REPLY, port=2001))
+        for tenths in range(1001, 1100):
+            self.add_delivery(1, 2001, tenths / 10, "tcp", flags=ACK, acknowledgment=10**6)
+        next(flow for flow in self.record.flows if flow.port == 2001).end = 110
+        return self
+
     def add_shifted_request(self, time):
         """Client 2 uses the tuple of client 1's TCP flow, and the NAT changes its timestamp."""
         tag = build_tag(Kind.REQUEST, 2, 2002)

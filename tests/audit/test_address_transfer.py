@@ -195,11 +195,13 @@ def verify_transfer(transfer, free_address, new_reuse_delay="5s", port_step=2):
     assert len(transfer.public_ports["new-vm"].intersection(streamed_ports)) == 0
 
 
-@pytest.mark.parametrize("free_address, new_reuse_delay", [
-    (delete_host, "1s"), *(pytest.param(function, "5s", marks=extended)
-                           for function in (remove_address, delete_gateway, kill_holder, force_cold_start))])
-def test_streams_do_not_reach_the_next_tenant(transfer, free_address, new_reuse_delay):
-    verify_transfer(transfer, free_address, new_reuse_delay)
+# An agent that gets little CPU limits 10,000 streams as a flood, and no probation ends under that limit.
+@pytest.mark.parametrize("free_address, new_reuse_delay, port_step", [
+    (delete_host, "1s", 16), pytest.param(delete_host, "1s", 2, marks=extended),
+    *(pytest.param(function, "5s", 2, marks=extended)
+      for function in (remove_address, delete_gateway, kill_holder, force_cold_start))])
+def test_streams_do_not_reach_the_next_tenant(transfer, free_address, new_reuse_delay, port_step):
+    verify_transfer(transfer, free_address, new_reuse_delay, port_step)
 
 
 @extended

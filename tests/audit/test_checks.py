@@ -67,6 +67,14 @@ VIOLATIONS = {
         end=120.5, stalls=[(107, 118)]).add_event("border_outage", start=100.05, end=106.5)),
     "only_probes_pass": ("check_flow_survival", lambda builder: builder.add_retransmissions(
         probe_replies=(100.2, 107))),
+    "only_probes_pass_before_own_fault": ("check_flow_survival", lambda builder: builder.add_retransmissions(
+        probe_replies=(100.2, 107)).add_event("disruption", clients=[2], start=102.3, end=110)),
+    "only_acknowledgments_pass": ("check_flow_survival", lambda builder: builder.add_undelivered_replies(
+        [100.1, 100.3, 100.7, 101.5, 103.1])),
+    "flow_log_loss_before_crash": ("check_flow_log", lambda builder: builder.add_flow(
+        1, 2002, 1026, 100, logged_client=2).add_event("agent_kill", clients=[1], start=101.1, end=102)),
+    "lease_replaced_for_another_vm": ("check_lease_ends", lambda builder: builder.add_leases(
+        CONTROLLERS[0], 103.8, [LEASE._replace(id=2, owners="vm-3")], [LEASE])),
     "no_reply_after_handshake": ("check_flow_survival", lambda builder: builder.add_unanswered_connection(30)),
     "reset_flow": ("check_flow_survival", lambda builder: builder.add_flow(1, 2002, 1026, 100, outcome="ECONNRESET")),
     "changed_endpoint": ("check_flow_survival", lambda builder: builder.add_request(
@@ -112,8 +120,10 @@ VIOLATIONS = {
     "requests_dropped_during_overload": ("check_refusals", lambda builder: builder.add_overload().add_timeout()),
     "paused_loss_without_leader": ("check_paused_forwarding", lambda builder: builder.add_paused_loss().add_fault(
         "kill_node", "leader", "keep")),
+    "paused_agent_keeps_dead_border": ("check_paused_forwarding", lambda builder: builder.add_paused_loss().add_fault(
+        "kill_node", BORDERS[0], "keep")),
     "paused_loss_on_another_border": ("check_paused_forwarding", lambda builder: builder.add_paused_loss().add_fault(
-        "kill_node", BORDERS[2], "keep")),
+        "pause_node", BORDERS[2])),
     "paused_loss_on_another_link": ("check_paused_forwarding", lambda builder: builder.add_paused_loss().add_fault(
         "partition_border_from_host", BORDERS[0], "host-2", "both")),
     "delay_during_pause_of_another_host": ("check_transit_time", lambda builder: builder.add_delayed_reply(
@@ -206,8 +216,7 @@ PERMITTED_CHANGES = {
     "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
     "reply_read_before_pause": lambda builder: builder.add_delayed_reply(4.1).add_pause(101.15, 105),
     "loss_during_overload": lambda builder: builder.add_overload().add_lossy_flow(25).add_echo_flow(),
-    "paused_agent_keeps_dead_border": lambda builder: builder.add_paused_loss().add_fault(
-        "kill_node", BORDERS[0], "keep"),
+    "short_loss_of_reply_data": lambda builder: builder.add_undelivered_replies([100.1, 100.3, 100.7, 101.5]),
     "paused_agent_requests_no_relay": lambda builder: builder.add_paused_loss().add_fault(
         "partition_border_from_host", BORDERS[1], "host-1", "out"),
     "reply_read_before_border_pause": lambda builder: builder.add_delayed_reply(4.1).add_event(
