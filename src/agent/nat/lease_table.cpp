@@ -88,6 +88,14 @@ void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
   const flow::PortSpan ports{
       static_cast<std::uint16_t>(config.first_port + (slice - config.vm_ids.begin()) * port_count),
       static_cast<std::uint16_t>(port_count)};
+  if (lease.probation != 0s && !vm.is_inherited()) {
+    // Until now, the strays of this slice had no table (S11).
+    lease.has_new_owner = true;
+    lease.restart_probation(host_.outages);
+    for (const Lease::Owner& owner : lease.owners) {
+      owner.vm->handle_lease_change();
+    }
+  }
   lease.owners.push_back({&vm, ports});
   vm.add_range(lease, ports);
   publish_owners(lease);

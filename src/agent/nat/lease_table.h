@@ -43,8 +43,11 @@ struct Lease {
   std::optional<MonotonicTime> probation_end_time;
   /// The lease is kept until then, for packets that no record accounts for.
   MonotonicTime hold_end_time = MonotonicTime::min();
-  /// A datagram arrived for a slice that nobody owns, so the next holder needs a probation too.
+  /// A datagram may have arrived for a slice that nobody owns, so the next holder needs a probation
+  /// too.
   bool has_unowned_stray = false;
+  /// An earlier agent's probation did not record the strays of every owner's slice.
+  bool has_new_owner = false;
 };
 
 /// The leases of one host, and the VMs that own their ports.

@@ -47,9 +47,11 @@ OwnedRange& PortPool::add_range(Lease& lease, flow::PortSpan ports) {
   const std::uint64_t lease_id = lease.config.id.get_value();
   OwnedRange& range = ranges_[lease_id] = {.lease = &lease, .ports = ports};
   if (const auto entry = inherited_leases_.find(lease_id); entry != inherited_leases_.end()) {
-    range.is_open = true;
-    if (entry->second) {
+    range.is_open = range.was_open = true;
+    if (entry->second && !lease.has_new_owner) {
       lease.probation_end_time.reset();
+      // The flag does not outlive an agent.
+      lease.has_unowned_stray |= lease.probation != 0s && lease.config.vm_ids.size() > 1;
     }
   }
   flow::VmState& state = tables_.get_state();
@@ -110,6 +112,7 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     OwnedRange& range = *ranges[index];
     range.is_open = index < open_count_;
+    range.was_open |= range.is_open;
     range.is_idle &= !range.is_open;
     range.survey.has_stayed_closed &= !range.is_open;
   }

@@ -16,6 +16,8 @@ struct OwnedRange {
   flow::PortSpan ports{};
   /// New flows may use it.
   bool is_open = false;
+  /// It has been open since the VM last checked its use of IP identifications.
+  bool was_open = false;
   /// It is closed, and a sweep that began after that found no record on it (S6).
   bool is_idle = false;
   /// As of the last sweep.

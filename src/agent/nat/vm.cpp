@@ -40,6 +40,7 @@ Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& sta
               .gateway_id = GatewayId(state.gateway_id),
               .address = Ipv4Address(state.address)},
       index_(index),
+      is_inherited_(state.vm_id != 0),
       leases_(leases),
       ports_(tables_),
       sweep_(host, tables_, ports_),

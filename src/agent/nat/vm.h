@@ -68,6 +68,8 @@ class Vm final : public flow::FlowListener {
   VmIndex get_index() const { return index_; }
   /// False for an inherited VM until it is declared again.
   bool has_guest() const { return has_guest_; }
+  /// Returns true if an earlier agent created its table.
+  bool is_inherited() const { return is_inherited_; }
   const FlowTables& get_tables() const { return tables_; }
   const PortPool& get_ports() const { return ports_; }
   VmStatus get_status() const;
@@ -133,6 +135,7 @@ class Vm final : public flow::FlowListener {
   FlowTables tables_;
   VmConfig config_;
   VmIndex index_;
+  bool is_inherited_;
   bool has_guest_ = false;
   bool awaits_requested_sweep_ = false;
   LeaseTable& leases_;

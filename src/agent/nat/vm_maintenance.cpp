@@ -168,14 +168,17 @@ void Vm::release_idle_leases() {
   if (!ports_.has_closed_range() && !has_used_identifications) {
     return;
   }
+  for (auto& [lease_id, range] : ports_.get_ranges()) {
+    const bool was_open = std::exchange(range.was_open, range.is_open);
+    if (has_used_identifications && (was_open || !range.is_idle)) {
+      // A receiver may keep a fragment whose identification is one of the lease's ports.
+      range.lease->extend_hold(host_.outages, gateway_.reuse_delay);
+    }
+  }
   std::vector<Lease*> leases = ports_.list_leases();
   std::size_t released_count = 0;
   for (auto lease = leases.rbegin();
        lease != leases.rend() && released_count < kMaxReleasesPerEvaluation; ++lease) {
-    if (has_used_identifications && !ports_.get_range((*lease)->config.id).is_idle) {
-      // A receiver may keep a fragment whose identification is one of the lease's ports.
-      (*lease)->extend_hold(host_.outages, gateway_.reuse_delay);
-    }
     released_count += leases_.release_if_idle(**lease);
   }
 }

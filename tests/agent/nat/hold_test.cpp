@@ -1,3 +1,5 @@
+#include <set>
+
 #include "tests/agent/nat/translator_fixture.h"
 
 namespace blocknat::nat {
@@ -28,6 +30,26 @@ TEST_F(HoldTest, NoOtherVmGetsATupleBeforeTheReuseDelay) {
   advance_time(kSweepDelay);
   EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
   EXPECT_EQ(translator->get_memory_usage(), 0U);
+}
+
+TEST_F(HoldTest, BlockWithoutFlowsIsHeldAfterItsPortsServedAsIdentifications) {
+  gateway.min_ports_per_vm = 2 * gateway.block_size;
+  translator->set_gateway(gateway, current_time);
+  grant_blocks(1);
+  advance_time(kSweepDelay);
+  std::set<LeaseId> lease_ids;
+  for (std::uint32_t index = 0; index < gateway.min_ports_per_vm; ++index) {
+    const Bytes packet =
+        send_outbound(vm, clear_dont_fragment(make_udp_packet(kClient, kServer, 1000))).value();
+    lease_ids.insert(
+        find_lease({kPublicAddress, view_header<Ipv4Header>(packet.data()).identification.get()}));
+  }
+  ASSERT_EQ(lease_ids.size(), 2U);
+  remove_vm(vm);
+  advance_time(59s);
+  EXPECT_TRUE(translator->take_released_leases().empty());
+  advance_time(1s + 2 * kSweepDelay);
+  EXPECT_EQ(translator->take_released_leases().size(), 1U);
 }
 
 TEST_F(HoldTest, BlockStaysWhileThePeerOfAnEndedFlowSendsButNotForAScan) {

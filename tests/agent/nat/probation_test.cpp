@@ -145,6 +145,55 @@ TEST_F(ProbationTest, StreamToAnUnownedSlicePassesTheProbationOn) {
   EXPECT_EQ(translator->take_released_leases(), (std::vector{ReleasedLease{lease.id, true}}));
 }
 
+TEST_F(ProbationTest, StreamToAnUnownedSlicePassesTheProbationOnAfterARestart) {
+  reset_translator();
+  lease.vm_ids = {VmId(), vm_ids.at(vm)};
+  add_lease(lease);
+  run_stream(100s);
+  restart_translator();
+  run_stream(20s);
+  remove_vm(vm);
+  EXPECT_EQ(translator->take_released_leases(), (std::vector{ReleasedLease{lease.id, true}}));
+}
+
+TEST_F(ProbationTest, LateOwnerOfASliceDoesNotGetTheTupleOfAStream) {
+  reset_translator();
+  lease.vm_ids = {VmId(last_id + 1), vm_ids.at(vm)};
+  add_lease(lease);
+  run_stream(100s);
+  const VmIndex late_vm = add_vm();
+  ASSERT_EQ(vm_ids.at(late_vm), lease.vm_ids[0]);
+  ASSERT_EQ(std::ranges::count(open_udp_flows(late_vm, 32), kStreamEndpoint), 0);
+  restart_translator();
+  ASSERT_EQ(std::ranges::count(open_udp_flows(late_vm, 32), kStreamEndpoint), 0);
+  run_stream(100s);
+  const std::vector<Endpoint> endpoints = open_udp_flows(late_vm, 32);
+  EXPECT_EQ(endpoints.size(), 31U);
+  EXPECT_EQ(std::ranges::count(endpoints, kStreamEndpoint), 0);
+}
+
+TEST_F(ProbationTest, OwnerThatFirstAttachesAfterARestartRepeatsTheProbation) {
+  for (const std::size_t late_index : {0U, 1U}) {
+    reset_translator();
+    const VmId late_id(++last_id);
+    lease.vm_ids = {vm_ids.at(vm), vm_ids.at(vm)};
+    lease.vm_ids[late_index] = late_id;
+    add_lease(lease);
+    advance_time(100s);
+    translator = std::make_unique<Translator>(options, *store, sink, current_time);
+    translator->set_gateway(gateway, current_time);
+    EXPECT_EQ(translator->add_vm(make_vm_config(vm), current_time), vm);
+    const VmIndex late_vm =
+        translator->add_vm({late_id, kGatewayId, kVmAddress}, current_time).value();
+    translator->add_lease(lease, current_time);
+    translator->finish_recovery(current_time);
+    advance_time(50s);
+    EXPECT_FALSE(send_datagram(late_vm, 1));
+    advance_time(10s + kSweepDelay);
+    EXPECT_TRUE(send_datagram(late_vm, 2));
+  }
+}
+
 TEST_F(ProbationTest, ShorterReuseDelayOfTheNextGatewayDoesNotApply) {
   gateway.reuse_delay = 1s;
   reset_translator();
