@@ -11,6 +11,11 @@ constexpr Duration kGrantTimeout = 10s;
 
 using Nodes = std::vector<Node*>;
 
+/// Returns the time that one pass of the fence rounds may wait for the borders' and hosts' permits.
+Duration get_barrier_duration(const World& world) {
+  return get_permit_wait(world.permit_duration) + tunnel::EgressPermit::kMaxLifetime;
+}
+
 /// Returns `count` different elements of `nodes`.
 Nodes draw_nodes(World& world, auto& nodes, std::size_t count) {
   const std::size_t first_index = world.random.draw_below(nodes.size());
@@ -95,7 +100,7 @@ Status check_fences(World& world) {
 
 void require_fences(World& world) {
   run_for(world, 1s);
-  run_until(world, "no_reclamation", 3 * get_permit_wait(world.permit_duration) + 5s,
+  run_until(world, "no_reclamation", 3 * get_barrier_duration(world) + 5s,
             [&] { return check_fences(world); });
 }
 
@@ -245,7 +250,7 @@ void run_outage(World& world) {
                                        skip_dead_border,
                                        skip_witnesses,
                                        replace_border};
-  run_until(world, "no_witnesses", 3 * get_permit_wait(world.permit_duration) + 10s,
+  run_until(world, "no_witnesses", 3 * get_barrier_duration(world) + 10s,
             [&] { return check_witnesses(world); });
   // A border that the fence command has powered off starts again within this time.
   run_for(world, 2500ms);
