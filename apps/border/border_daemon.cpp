@@ -160,6 +160,7 @@ Status BorderDaemon::start_services(const TlsContext& tls) {
 Status BorderDaemon::start_fast_path() {
   fastpath::BorderFastPathOptions fast_path_options{options_.underlay, options_.tun_name,
                                                     options_.fast_path_block_capacity};
+  fast_path_options.uses_xdp = options_.uses_xdp;
   const Result<fastpath::PinDirectory> pins = fastpath::PinDirectory::open(options_.pin_directory);
   if (pins) {
     fast_path_options.pins = *pins;
@@ -179,9 +180,14 @@ Status BorderDaemon::start_path_prober() {
   const auto post_report = [this](const PathReport& report) {
     loop_.post([this, report] { handle_path_report(report); });
   };
+  const PathProber::Handlers handlers{
+      post_report, [this](MonotonicTime current_time) {
+        return std::ranges::all_of(
+            workers_, [=](const auto& worker) { return worker->is_router_late(current_time); });
+      }};
   BLOCKNAT_ASSIGN_OR_RETURN(
       prober, PathProber::start(options_.underlay.address,
-                                tun_services_ && options_.sends_router_probes, post_report));
+                                tun_services_ && options_.sends_router_probes, handlers));
   path_prober_ = std::move(prober);
   return {};
 }

@@ -65,6 +65,10 @@ class LinkUplink final : public Uplink {
     return current_time < router_deadline_.load(std::memory_order_relaxed);
   }
 
+  bool is_router_late(MonotonicTime current_time) const override {
+    return !reaches_router(current_time + link::kHelloTimeout - link::kHelloSuspicionTimeout);
+  }
+
  private:
   void read_datagram(const Datagram& datagram, Forwarder& forwarder, MonotonicTime current_time) {
     link::RecordReader reader(datagram.bytes);

@@ -37,8 +37,7 @@ void raise_thread_priority() {
 }  // namespace
 
 Result<std::unique_ptr<PathProber>> PathProber::start(Ipv4Address underlay_address,
-                                                      bool has_router_socket,
-                                                      ReportHandler on_report) {
+                                                      bool has_router_socket, Handlers handlers) {
   BLOCKNAT_ASSIGN_OR_RETURN(socket, DatagramSocket::open({.local = {underlay_address, kGossipPort},
                                                           .buffer_size = 1 << 20,
                                                           .max_bundle_size = 0}));
@@ -48,14 +47,14 @@ Result<std::unique_ptr<PathProber>> PathProber::start(Ipv4Address underlay_addre
     router_socket = std::move(opened);
   }
   return std::unique_ptr<PathProber>(
-      new PathProber(std::move(socket), std::move(router_socket), std::move(on_report)));
+      new PathProber(std::move(socket), std::move(router_socket), std::move(handlers)));
 }
 
 PathProber::PathProber(std::unique_ptr<DatagramSocket> socket,
-                       std::optional<RouterSocket> router_socket, ReportHandler on_report)
+                       std::optional<RouterSocket> router_socket, Handlers handlers)
     : socket_(std::move(socket)),
       router_socket_(std::move(router_socket)),
-      on_report_(std::move(on_report)),
+      handlers_(std::move(handlers)),
       echo_secret_(generate_nonce()),
       peer_watcher_(loop_, socket_->get_descriptor(), [this] { receive_peer_probes(); }),
       timer_(loop_, [this] { receive_peer_probes(); }) {
@@ -151,6 +150,7 @@ void PathProber::send_notice_batch() {
 
 void PathProber::follow_monitor() {
   const MonotonicTime current_time = get_monotonic_time();
+  monitor_.set_router_late(handlers_.is_router_late(current_time));
   monitor_.handle_timeout(current_time);
   if (!pending_notices_.empty()) {
     send_notice_batch();
@@ -158,7 +158,7 @@ void PathProber::follow_monitor() {
   bundler_.flush();
   timer_.set_deadline(pending_notices_.empty() ? monitor_.get_next_deadline() : current_time);
   if (std::exchange(report_, monitor_.get_report()) != monitor_.get_report()) {
-    on_report_(report_);
+    handlers_.on_report(report_);
   }
 }
 

@@ -16,11 +16,16 @@ namespace blocknat::border {
 /// CPU looks like a failure. The public methods are thread-safe.
 class PathProber final : private PathOutputs {
  public:
-  /// Runs on the prober's thread when the report changes.
-  using ReportHandler = std::function<void(const PathReport&)>;
+  /// Both run on the prober's thread.
+  struct Handlers {
+    /// Called when the report changes.
+    std::function<void(const PathReport&)> on_report;
+    /// See Uplink::is_router_late.
+    std::function<bool(MonotonicTime)> is_router_late;
+  };
 
   static Result<std::unique_ptr<PathProber>> start(Ipv4Address underlay_address,
-                                                   bool has_router_socket, ReportHandler on_report);
+                                                   bool has_router_socket, Handlers handlers);
   PathProber(const PathProber&) = delete;
   PathProber& operator=(const PathProber&) = delete;
   ~PathProber() override;
@@ -39,7 +44,7 @@ class PathProber final : private PathOutputs {
   };
 
   PathProber(std::unique_ptr<DatagramSocket> socket, std::optional<RouterSocket> router_socket,
-             ReportHandler on_report);
+             Handlers handlers);
 
   void send_peer_probe(Ipv4Address peer, const PeerProbe& probe) override;
   void send_uplink_echo(std::size_t uplink_index, std::uint64_t sequence) override;
@@ -53,7 +58,7 @@ class PathProber final : private PathOutputs {
 
   std::unique_ptr<DatagramSocket> socket_;
   std::optional<RouterSocket> router_socket_;
-  ReportHandler on_report_;
+  Handlers handlers_;
   Bundler bundler_{*socket_};
   PathMonitor monitor_{*this};
   PathReport report_;

@@ -37,6 +37,8 @@ class Uplink : public UplinkSink {
   virtual void announce_state(link::HelloState state) = 0;
   /// Thread-safe.
   virtual bool reaches_router(MonotonicTime current_time) const = 0;
+  /// Returns true, sooner than that returns false, if the hosts should prefer other borders.
+  virtual bool is_router_late(MonotonicTime /*current_time*/) const { return false; }
 };
 
 }  // namespace blocknat::border

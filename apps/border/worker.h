@@ -27,6 +27,9 @@ class Worker {
   bool reaches_router(MonotonicTime current_time) const {
     return uplink_->reaches_router(current_time);
   }
+  bool is_router_late(MonotonicTime current_time) const {
+    return uplink_->is_router_late(current_time);
+  }
   const ForwarderCounters& get_counters() const { return forwarder_.get_counters(); }
 
  private:

@@ -50,7 +50,7 @@ Attachments::~Attachments() {
 void Attachments::attach_program(int program_descriptor, unsigned interface_index, Hook hook,
                                  const std::function<void()>& on_attached, Position position) {
   loop_.post([=, this] {
-    Request& request = requests_[interface_index];
+    Request& request = requests_[{interface_index, hook == Hook::Xdp}];
     if (request.link && request.target.hook != hook) {
       std::exchange(request.link, nullptr)->detach();
     }
@@ -70,10 +70,12 @@ void Attachments::detach_program(unsigned interface_index,
     if (on_detaching) {
       on_detaching();
     }
-    if (const auto entry = requests_.extract(interface_index)) {
-      failure_count_ -= entry.mapped().has_failed ? 1 : 0;
-      if (entry.mapped().link) {
-        entry.mapped().link->detach();
+    for (const bool is_xdp : {true, false}) {
+      if (const auto entry = requests_.extract({interface_index, is_xdp})) {
+        failure_count_ -= entry.mapped().has_failed ? 1 : 0;
+        if (entry.mapped().link) {
+          entry.mapped().link->detach();
+        }
       }
     }
   });
@@ -83,7 +85,7 @@ void Attachments::detach_inherited_programs(const std::function<void()>& on_deta
   loop_.post([=, this] {
     if (pins_) {
       detach_pinned_programs(*pins_, [this](const LinkTarget& target) {
-        const auto entry = requests_.find(target.interface_index);
+        const auto entry = requests_.find({target.interface_index, target.hook == Hook::Xdp});
         return entry == requests_.end() || entry->second.target.hook != target.hook;
       });
     }
@@ -107,6 +109,10 @@ Status Attachments::update_link(Request& request) {
 
 void Attachments::apply_request(Request& request) {
   const Status status = update_link(request);
+  if (!status && request.target.hook == Hook::Xdp) {
+    spdlog::info("using tc instead of XDP: {}", status.error().message);
+    return;
+  }
   std::array<char, IF_NAMESIZE> name{};
   // The kernel does not soon reuse the index of a deleted interface.
   const bool has_failed =
@@ -128,8 +134,8 @@ void Attachments::apply_request(Request& request) {
 
 void Attachments::repair_links() {
   repair_time_ = kNoDeadline;
-  for (auto& [interface_index, request] : requests_) {
-    if (request.has_failed || !has_tcx()) {
+  for (auto& [key, request] : requests_) {
+    if (request.has_failed || (!has_tcx() && request.target.hook != Hook::Xdp)) {
       apply_request(request);
     }
   }

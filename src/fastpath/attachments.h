@@ -11,7 +11,8 @@
 
 namespace blocknat::fastpath {
 
-/// Keeps tc programs attached to interfaces, at most one to each, and retries what fails.
+/// Keeps programs attached to interfaces, at most one tc and one XDP program to each, and retries
+/// what fails. An XDP program is optional, and is not retried.
 ///
 /// Without a PinDirectory, the programs stop with this object or its process. With one, they run
 /// until they are detached, and a successor's attach_program replaces them atomically.
@@ -57,8 +58,8 @@ class Attachments {
   Status watch_filters();
 
   std::optional<PinDirectory> pins_;
-  /// Keyed by interface index. Only `thread_` uses it.
-  std::map<unsigned, Request> requests_;
+  /// Keyed by interface index, and whether the hook is XDP. Only `thread_` uses it.
+  std::map<std::pair<unsigned, bool>, Request> requests_;
   std::atomic<std::size_t> failure_count_ = 0;
   EventLoop loop_;
   FileDescriptor tc_notifications_;

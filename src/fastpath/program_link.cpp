@@ -1,6 +1,7 @@
 #include "fastpath/program_link.h"
 
 #include <bpf/bpf.h>
+#include <linux/if_link.h>
 
 #include <cstring>
 #include <sstream>
@@ -34,6 +35,7 @@ struct LinkPin {
   std::string name;
 };
 
+/// A tcx or XDP link.
 class TcxLink final : public ProgramLink {
  public:
   explicit TcxLink(LinkPin pin) : pin_(std::move(pin)), link_(pin_.find_object()) {}
@@ -47,11 +49,15 @@ class TcxLink final : public ProgramLink {
     std::memset(&options, 0, sizeof options);  // libbpf rejects nonzero padding.
     options.sz = sizeof options;
     options.flags = target.position == Position::First ? kBeforeAll : 0;
+    if (target.hook == Hook::Xdp) {
+      options.flags = XDP_FLAGS_DRV_MODE;
+    }
     FileDescriptor link(bpf_link_create(program_descriptor,
                                         static_cast<int>(target.interface_index),
                                         static_cast<bpf_attach_type>(target.hook), &options));
     if (!link.is_valid()) {
-      return make_system_error("cannot create a tcx link on interface_index={}",
+      return make_system_error("cannot create {} link on interface_index={}",
+                               target.hook == Hook::Xdp ? "an XDP" : "a tcx",
                                target.interface_index);
     }
     link_ = std::move(link);
@@ -158,8 +164,9 @@ bool has_tcx() {
 Result<std::unique_ptr<ProgramLink>> create_link(int program_descriptor, const LinkTarget& target,
                                                  const std::optional<PinDirectory>& pins,
                                                  bool uses_tcx) {
-  return uses_tcx ? attach_link<TcxLink>(program_descriptor, target, pins, kTcxPrefix)
-                  : attach_link<ClsactLink>(program_descriptor, target, pins, kClsactPrefix);
+  return uses_tcx || target.hook == Hook::Xdp
+             ? attach_link<TcxLink>(program_descriptor, target, pins, kTcxPrefix)
+             : attach_link<ClsactLink>(program_descriptor, target, pins, kClsactPrefix);
 }
 
 void detach_pinned_programs(const PinDirectory& pins,

@@ -8,8 +8,9 @@
 
 namespace blocknat::fastpath {
 
-/// The values of BPF_TCX_INGRESS and BPF_TCX_EGRESS, which headers before Linux 6.6 lack.
-enum class Hook : unsigned { Ingress = 46, Egress = 47 };
+/// The values of BPF_TCX_INGRESS and BPF_TCX_EGRESS, which headers before Linux 6.6 lack, and of
+/// BPF_XDP, which needs a driver that supports it.
+enum class Hook : unsigned { Ingress = 46, Egress = 47, Xdp = 37 };
 
 /// A new link's position among the tcx programs of other software.
 enum class Position { First, Last };

@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint32_t kGroups = RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR |
                                   RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE |
                                   1U << (RTNLGRP_IPV4_NETCONF - 1) | 1U << (RTNLGRP_NEXTHOP - 1);
-/// Linux announces the removal of a route or a link before lookups reflect it, so changes are
+/// Linux may announce the removal of a route or a link before lookups reflect it, so changes are
 /// reported a second time.
 constexpr Duration kRepeatDelay = 100ms;
 /// Path MTUs and most sysctls change without a notification.

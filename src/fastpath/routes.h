@@ -62,10 +62,10 @@ class RouteResolver {
   ResolvedRoute resolve_route(const RouteQuery& query);
   /// The result's MTU is also limited to what the programs can encapsulate.
   ResolvedRoute resolve_tunnel_route(Ipv4Address source, Ipv4Address destination);
+  /// The result has the interface's MTU and source MAC address, or is zero unless it is Ethernet.
+  const NextHop& resolve_interface(unsigned interface_index);
 
  private:
-  /// Neither of these has a route's MTU.
-  const NextHop& resolve_interface(unsigned interface_index);
   const NextHop& resolve_neighbor(const Neighbor& neighbor);
 
   std::map<unsigned, NextHop> interfaces_;

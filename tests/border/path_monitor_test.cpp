@@ -126,6 +126,11 @@ TEST_F(PathMonitorTest, HostsAvoidABorderThatHasLostItsRouterAtOnce) {
   borders_[1].monitor.set_config(borders_[1].config, time_);
   run_for(3ms);
   EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
+
+  start_borders(3);
+  borders_[2].monitor.set_router_late(true);
+  run_for(10ms);
+  EXPECT_THAT(list_avoided_borders(), ElementsAre(2));
 }
 
 TEST_F(PathMonitorTest, BorderThatHearsNobodyDeprioritizesItselfAndAccusesNobody) {

@@ -100,7 +100,8 @@ void PathMonitor::handle_timeout(MonotonicTime current_time) {
 }
 
 PeerStatus PathMonitor::get_status() const {
-  return {.is_usable = config_.condition > BorderCondition::UplinkDown && !is_withdrawn_,
+  return {.is_usable =
+              config_.condition > BorderCondition::UplinkDown && !is_withdrawn_ && !is_router_late_,
           .is_preferred = config_.condition == BorderCondition::Healthy && !is_withdrawn_,
           .claims_loss = claims_loss_};
 }

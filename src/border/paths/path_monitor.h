@@ -62,6 +62,8 @@ class PathMonitor {
   explicit PathMonitor(PathOutputs& outputs) : outputs_(outputs) {}
 
   void set_config(const PathConfig& config, MonotonicTime current_time);
+  /// While true, the peers tell the hosts to avoid this border.
+  void set_router_late(bool is_late) { is_router_late_ = is_late; }
   /// Forgets what is known about the previous uplinks.
   void reset_uplinks(std::size_t uplink_count);
   void handle_peer_probe(Ipv4Address sender, const PeerProbe& probe, MonotonicTime current_time);
@@ -115,6 +117,7 @@ class PathMonitor {
   std::vector<LossDetector> uplinks_;
   PathReport report_;
   PeerStatus announced_status_;
+  bool is_router_late_ = false;
   bool claims_loss_ = false;
   bool is_withdrawn_ = false;
   /// A claim lasts at least this long. It grows if the loss returns with the traffic.

@@ -41,7 +41,7 @@ BorderFastPath::BorderFastPath(BpfObject object, const BorderFastPathOptions& op
       settings_(object_.get_array<BorderSettings>("settings_map").front()),
       hosts_(object_.get_array<HostEntry>("hosts"), options.underlay.address),
       leases_(object_, hosts_),
-      routes_(object_, hosts_, options.pins),
+      routes_(object_, hosts_, options.pins, options.uses_xdp),
       predecessor_permit_end_time_(get_monotonic_time() + kPermitDuration + kCoarseClockLag) {}
 
 void BorderFastPath::mirror_changes(const ClusterState& state, const StateChanges& changes) {

@@ -15,6 +15,11 @@ struct BorderFastPathOptions {
   std::uint32_t block_capacity = 1U << 22U;
   /// Lets the program outlive this process.
   std::optional<PinDirectory> pins;
+  /// Forwards in the drivers that support it. That halves the cost of a packet whose lease is in
+  /// the cache, and saves up to 10% otherwise. Off because it is tested only on veth, attaching
+  /// resets some NICs, and virtual devices lose offloaded checksums. Turn it on for a CPU-bound
+  /// border with physical NICs. See journal/border-xdp.md.
+  bool uses_xdp = false;
 };
 
 /// Forwards a border's plain TCP and UDP packets inside the kernel. Single-threaded.

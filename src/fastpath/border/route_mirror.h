@@ -16,7 +16,10 @@ class RouteMirror {
  public:
   /// `object` and `hosts` outlive the mirror.
   RouteMirror(const BpfObject& object, KernelHostTable& hosts,
-              const std::optional<PinDirectory>& pins);
+              const std::optional<PinDirectory>& pins, bool uses_xdp);
+  RouteMirror(const RouteMirror&) = delete;
+  RouteMirror& operator=(const RouteMirror&) = delete;
+  ~RouteMirror();
 
   /// Resolves the hosts that have been added or moved.
   void refresh_hosts() { watcher_.request_call(); }
@@ -33,9 +36,12 @@ class RouteMirror {
   void apply_changes(const RouteChanges& changes);
   void refresh_uplinks(const RouteChanges& changes, RouteResolver& resolver);
   void refresh_attachments();
+  void refresh_xdp_interfaces(RouteResolver& resolver);
 
   BorderSettings& settings_;
   int program_descriptor_;
+  /// Empty without XDP.
+  std::optional<int> xdp_program_descriptor_;
   KernelHostTable& hosts_;
   std::atomic<Ipv4Address> public_address_;
   std::atomic<bool> should_attach_ = false;
@@ -46,6 +52,11 @@ class RouteMirror {
   std::array<Neighbor, kUplinkCount> uplink_neighbors_;
   std::set<unsigned> routed_interfaces_;
   std::optional<std::set<unsigned>> attached_interfaces_;
+
+  /// Guards `xdp_interfaces_` and `is_stopping_`, which the attachments' thread uses too.
+  std::mutex mutex_;
+  std::set<unsigned> xdp_interfaces_;
+  bool is_stopping_ = false;
 
   Attachments attachments_;
   RouteWatcher watcher_;

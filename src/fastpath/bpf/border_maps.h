@@ -10,6 +10,7 @@
 namespace blocknat::fastpath {
 
 inline constexpr uint32_t kUplinkCount = 16;
+inline constexpr uint32_t kMaxXdpInterfaceCount = 8;
 inline constexpr uint32_t kHostCapacity = 65536;
 inline constexpr uint32_t kAddressTableSize = 1U << 18U;
 inline constexpr uint32_t kAddressProbeCount = 8;
@@ -28,6 +29,13 @@ struct PrefixSet {
   }
 };
 
+/// An interface whose driver runs the XDP program, and so can also send XDP frames.
+struct XdpInterface {
+  /// 0 if the entry is unused.
+  uint32_t interface_index;
+  MacWords mac_address;
+};
+
 struct BorderSettings {
   /// The program forwards until this time of CLOCK_MONOTONIC, which the daemon keeps extending. It
   /// is 0 until the border has caught up (S9).
@@ -36,6 +44,7 @@ struct BorderSettings {
   uint32_t tun_interface_index;
   BigEndian<uint32_t> underlay_address;
   BigEndian<uint16_t> underlay_port;
+  XdpInterface xdp_interfaces[kMaxXdpInterfaceCount];
   /// Samples of the default route's next hops.
   NextHop uplinks[kUplinkCount];
   /// The prefixes that contain an AddressEntry.

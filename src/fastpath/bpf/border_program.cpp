@@ -1,8 +1,9 @@
-// The border's tc program. It forwards plain TCP and UDP packets of leased blocks, and leaves every
-// other packet, unchanged, to the stack and the daemon.
+// The border's XDP and tc programs. They forward plain TCP and UDP packets of leased blocks. XDP
+// leaves every other packet, unchanged, to tc, and tc leaves it to the stack and the daemon.
 
 #include "fastpath/bpf/border_maps.h"
 #include "fastpath/bpf/inner_checksum.h"
+#include "fastpath/bpf/xdp_frame.h"
 #include "packet/address_class.h"
 
 using namespace blocknat;
@@ -68,8 +69,25 @@ bool is_sent_by_holder(const TunnelHeaders& outer, const PacketHeaders& packet) 
          holder.route->address.raw == outer.ip.source.raw;
 }
 
-int forward_outbound(__sk_buff& buffer, const BorderSettings& settings,
-                     const TunnelHeaders& outer) {
+const XdpInterface* find_xdp_interface(const BorderSettings& settings, uint32_t interface_index) {
+  for (const XdpInterface& interface : settings.xdp_interfaces) {
+    if (interface.interface_index == interface_index) {
+      return &interface;
+    }
+  }
+  return nullptr;
+}
+
+template <typename Buffer>
+constexpr bool kIsXdp = __is_same(Buffer, xdp_md);
+
+template <typename Buffer>
+bool can_send_to(const BorderSettings& settings, const NextHop& next_hop) {
+  return !kIsXdp<Buffer> || find_xdp_interface(settings, next_hop.interface_index) != nullptr;
+}
+
+template <typename Buffer>
+int forward_outbound(Buffer& buffer, const BorderSettings& settings, const TunnelHeaders& outer) {
   PacketHeaders* packet = find_plain_packet(buffer, kInnerPacketOffset);
   if (packet == nullptr || !is_sent_by_holder(outer, *packet) ||
       !is_external_destination(settings, packet->ip.destination.get())) {
@@ -79,8 +97,11 @@ int forward_outbound(__sk_buff& buffer, const BorderSettings& settings,
       settings.uplinks[hash_packet(packet->ip, packet->udp) * kUplinkCount >> 16U];
   const bool needs_routing = settings.routed_prefixes.contains(packet->ip.destination.get()) ||
                              get_wire_size(buffer, kInnerPacketOffset, packet->ip) > uplink.mtu;
+  if (kIsXdp<Buffer> && (needs_routing || !can_send_to<Buffer>(settings, uplink))) {
+    return kContinue;
+  }
   count_packet(&Counters::outbound, packet->ip.total_length.get());
-  if (needs_routing) {
+  if (!kIsXdp<Buffer> && needs_routing) {
     return decapsulate(buffer) ? redirect_packet(settings.tun_interface_index, BPF_F_INGRESS)
                                : kDrop;
   }
@@ -88,9 +109,12 @@ int forward_outbound(__sk_buff& buffer, const BorderSettings& settings,
   return decapsulate(buffer) ? send_to_next_hop(buffer, uplink) : kDrop;
 }
 
-int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
-  if (may_have_inner_partial_checksum(buffer)) {
-    return kContinue;
+template <typename Buffer>
+int forward_inbound(Buffer& buffer, const BorderSettings& settings) {
+  if constexpr (!kIsXdp<Buffer>) {
+    if (may_have_inner_partial_checksum(buffer)) {
+      return kContinue;
+    }
   }
   PacketHeaders* packet = find_plain_packet(buffer, kEthernetHeaderSize);
   if (packet == nullptr || !is_public_unicast(packet->ip.source.get())) {
@@ -98,7 +122,7 @@ int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
   }
   const Holder holder = find_holder(packet->ip.destination, packet->udp.destination_port);
   const TunnelRoute* host = holder.route;
-  if (host == nullptr ||
+  if (host == nullptr || !can_send_to<Buffer>(settings, host->next_hop) ||
       !can_encapsulate(packet->ip, get_wire_size(buffer, kEthernetHeaderSize, packet->ip), *host)) {
     return kContinue;
   }
@@ -111,23 +135,56 @@ int forward_inbound(__sk_buff& buffer, const BorderSettings& settings) {
              : kDrop;
 }
 
+/// Returns null unless the border may forward.
+BorderSettings* find_settings() {
+  BorderSettings* settings = find_element(settings_map, 0);
+  return settings != nullptr &&
+                 call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() < settings->permit_end_ns
+             ? settings
+             : nullptr;
+}
+
+/// Returns kContinue, kDrop or the hook's verdict for a packet that is sent on.
+int forward_ipv4_frame(auto& buffer, BorderSettings& settings) {
+  const TunnelHeaders* outer =
+      find_tunnel_headers(buffer, settings.underlay_address, settings.underlay_port);
+  const int verdict = outer != nullptr ? forward_outbound(buffer, settings, *outer)
+                                       : forward_inbound(buffer, settings);
+  if (verdict == kDrop) {
+    __atomic_fetch_add(&settings.drop_count, 1, __ATOMIC_SEQ_CST);
+  }
+  return verdict;
+}
+
 }  // namespace
 
-/// Runs on the packets that arrive from the underlay or the router.
+/// Both programs run on the packets that arrive from the underlay or the router.
 BLOCKNAT_TC_PROGRAM int forward_packet(__sk_buff* context) {
   __sk_buff& buffer = *context;
-  BorderSettings* settings = find_element(settings_map, 0);
+  BorderSettings* settings = find_settings();
   if (settings == nullptr || buffer.pkt_type != kPacketHost ||
-      call_helper<BPF_FUNC_ktime_get_coarse_ns, uint64_t>() >= settings->permit_end_ns ||
       !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
     return kContinue;
   }
-  const TunnelHeaders* outer =
-      find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
-  const int verdict = outer != nullptr ? forward_outbound(buffer, *settings, *outer)
-                                       : forward_inbound(buffer, *settings);
-  if (verdict == kDrop) {
-    __atomic_fetch_add(&settings->drop_count, 1, __ATOMIC_SEQ_CST);
+  return forward_ipv4_frame(buffer, *settings);
+}
+
+BLOCKNAT_XDP_PROGRAM int forward_frame(xdp_md* context) {
+  xdp_md& buffer = *context;
+  BorderSettings* settings = find_settings();
+  const auto* ethernet = find_header<ethhdr>(buffer, 0);
+  if (settings == nullptr || ethernet == nullptr ||
+      ethernet->h_proto != convert_byte_order(uint16_t{ETH_P_IP})) {
+    return XDP_PASS;
   }
-  return verdict;
+  const XdpInterface* interface = find_xdp_interface(*settings, buffer.ingress_ifindex);
+  const auto& destination = reinterpret_cast<const MacWords&>(ethernet->h_dest);
+  if (interface == nullptr || !is_same_mac_address(destination, interface->mac_address)) {
+    return XDP_PASS;
+  }
+  const int verdict = forward_ipv4_frame(buffer, *settings);
+  if (verdict == kContinue) {
+    return XDP_PASS;
+  }
+  return verdict == kDrop ? XDP_DROP : verdict;
 }

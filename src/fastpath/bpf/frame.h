@@ -1,6 +1,7 @@
 #pragma once
 
 // Parsing, encapsulation and decapsulation of a socket buffer that starts with an Ethernet header.
+// The parsing also serves an XDP frame.
 
 #include <linux/if_ether.h>
 
@@ -30,10 +31,10 @@ inline constexpr uint32_t kMinPacketSize = sizeof(Ipv4Header) + sizeof(UdpHeader
 
 /// Returns the `size` bytes at `offset`, or null if they are not in the buffer's linear part. Any
 /// helper that changes the buffer invalidates the result.
-template <typename Header>
-Header* find_header(const __sk_buff& buffer, uint32_t offset, uint32_t size = sizeof(Header)) {
+template <typename Header, typename Buffer>
+Header* find_header(const Buffer& buffer, uint32_t offset, uint32_t size = sizeof(Header)) {
   // The verifier accepts only plain loads of these two fields, which volatile guarantees.
-  const volatile __sk_buff& fields = buffer;
+  const volatile Buffer& fields = buffer;
   // NOLINTBEGIN(performance-no-int-to-ptr): the kernel replaces both with pointers.
   auto* start = reinterpret_cast<uint8_t*>(uintptr_t{fields.data}) + offset;
   const auto* end = reinterpret_cast<uint8_t*>(uintptr_t{fields.data_end});
@@ -48,6 +49,19 @@ Header* find_header(const __sk_buff& buffer, uint32_t offset, uint32_t size = si
 /// Returns 0 without segmentation offload. Volatile as in find_header.
 inline uint32_t get_segment_size(const volatile __sk_buff& buffer) {
   return buffer.gso_size;
+}
+
+inline uint32_t get_segment_size(const xdp_md& /*buffer*/) {
+  return 0;
+}
+
+inline uint32_t get_frame_length(const __sk_buff& buffer) {
+  return buffer.len;
+}
+
+/// Includes the further buffers of a jumbo frame.
+inline uint32_t get_frame_length(const xdp_md& buffer) {
+  return call_helper<BPF_FUNC_xdp_get_buff_len, uint64_t>(&buffer);
 }
 
 inline bool is_segmented_udp(const __sk_buff& buffer, IpProtocol protocol) {
@@ -73,14 +87,14 @@ inline bool is_plain_header(const Ipv4Header& ip) {
 
 /// Returns the packet at `offset` if it is well-formed TCP or UDP that needs no special treatment:
 /// no options, no fragmentation, no expiring TTL and, unless allowed, no UDP segmentation offload.
-inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset,
+inline PacketHeaders* find_plain_packet(const auto& buffer, uint32_t offset,
                                         bool allows_udp_segments = false) {
   auto* packet = find_header<PacketHeaders>(buffer, offset, kMinPacketSize);
   if (packet == nullptr || !is_plain_header(packet->ip) || packet->ip.ttl <= 1) {
     return nullptr;
   }
   const uint32_t total_length = packet->ip.total_length.get();
-  if (total_length < kMinPacketSize || offset + total_length > buffer.len) {
+  if (total_length < kMinPacketSize || offset + total_length > get_frame_length(buffer)) {
     return nullptr;
   }
   if (packet->ip.protocol == IpProtocol::Udp) {
@@ -98,7 +112,7 @@ inline PacketHeaders* find_plain_packet(const __sk_buff& buffer, uint32_t offset
 }
 
 /// Returns the size on the wire of the plain packet at `offset`, or of its largest segment.
-inline uint32_t get_wire_size(const __sk_buff& buffer, uint32_t offset, const Ipv4Header& ip) {
+inline uint32_t get_wire_size(const auto& buffer, uint32_t offset, const Ipv4Header& ip) {
   const auto* packet =
       get_segment_size(buffer) != 0 ? find_header<PacketHeaders>(buffer, offset) : nullptr;
   return packet == nullptr
@@ -107,8 +121,7 @@ inline uint32_t get_wire_size(const __sk_buff& buffer, uint32_t offset, const Ip
 }
 
 /// Returns the headers of a datagram to `address` and `port` that holds exactly one data frame.
-inline const TunnelHeaders* find_tunnel_headers(const __sk_buff& buffer,
-                                                BigEndian<uint32_t> address,
+inline const TunnelHeaders* find_tunnel_headers(const auto& buffer, BigEndian<uint32_t> address,
                                                 BigEndian<uint16_t> port) {
   const auto* outer = find_header<TunnelHeaders>(buffer, kEthernetHeaderSize,
                                                  sizeof(TunnelHeaders) + sizeof(Ipv4Header));
@@ -167,7 +180,7 @@ inline bool decapsulate(__sk_buff& buffer) {
          resize_headroom(buffer, kSizeChange, 0);
 }
 
-inline bool set_ethernet_addresses(__sk_buff& buffer, const EthernetAddresses& addresses) {
+inline bool set_ethernet_addresses(auto& buffer, const EthernetAddresses& addresses) {
   auto* header = find_header<EthernetAddresses>(buffer, 0);
   if (header != nullptr) {
     *header = addresses;

@@ -90,3 +90,6 @@ inline int redirect_packet(uint32_t interface_index, uint64_t flags = 0) {
 
 /// Introduces a tc program. Every other function that it calls is inlined.
 #define BLOCKNAT_TC_PROGRAM extern "C" [[gnu::section("tc")]]
+
+/// Likewise for an XDP program, which accepts jumbo frames in several buffers.
+#define BLOCKNAT_XDP_PROGRAM extern "C" [[gnu::section("xdp.frags")]]

@@ -107,8 +107,8 @@ def test_drained_border_gets_traffic_only_when_no_other_is_left(bgp_cluster):
 
 
 def test_border_is_announced_only_after_it_has_caught_up(bgp_cluster):
-    for name in ["controller-0", "controller-1", "controller-2", "border-1", "border-2"]:
-        bgp_cluster.run_cli("dev", "pause", name)
+    # The hosts are witnesses, from which a border can catch up too.
+    bgp_cluster.run_cli("dev", "pause", *(name for name in bgp_cluster.get_nodes() if name != "border-0"))
     bgp_cluster.run_cli("dev", "kill", "border-0")
     wait_for_next_hops(bgp_cluster, set())
     bgp_cluster.run_cli("dev", "start", "border-0")

@@ -1,10 +1,14 @@
 """The fast path follows the kernel's routes, and a border counts what it drops."""
 
 import json
+import random
+import re
 import socket
 
 import pytest
 
+from border_checks import has_condition
+from border_routing import find_switch_port, set_static_next_hops
 from datagram_streams import DatagramStreams
 from dev_cluster import wait_until
 
@@ -108,6 +112,42 @@ def test_agent_with_unnumbered_multipath_links_stays_on_the_fast_path(single_bor
             assert cluster.get_metric("host-0", "blocknat_fast_path_packets_total",
                                       direction="inbound") >= initial_count + 10 * len(streams.clients)
             assert count_sent_packets(cluster, "border-0", device) >= 10 * len(streams.clients)
+
+
+def test_xdp_forwards_jumbo_frames_through_a_restart(create_cluster):
+    cluster = create_cluster().start("--borders", 1, "--external-routing", "--border-argument=--fast-path=on",
+                                     "--border-argument=--xdp=on")
+    set_static_next_hops(cluster, {0})
+    links = [("router", "border0"), ("underlay", find_switch_port(cluster, "border-0"))]
+    for namespace, device in links:
+        # As on a wire: the frames have their checksums, and the far end receives XDP frames.
+        cluster.run_in(namespace, *f"ethtool --offload {device} tx off gro on".split())
+    for namespace, device in [("internet", "eth0"), ("router", "internet"), links[0], ("border-0", "uplink"),
+                              ("vm-0", "eth0"), ("host-0", "vnet0")]:
+        run_commands(cluster, namespace, f"link set {device} mtu 8000\n")
+
+    def count_xdp_frames(device):
+        output = cluster.run_in("border-0", "ethtool", "--statistics", device).stdout
+        return sum(map(int, re.findall(r"xdp_redirect: (\d+)", output)))
+
+    with DatagramStreams(cluster) as streams:
+        wait_until(lambda: min(map(count_xdp_frames, ["eth0", "uplink"])) > 100)
+        streams.take_loss_times()
+        cluster.run_cli("dev", "kill", "border-0")
+        cluster.run_cli("dev", "start", "border-0")
+        wait_until(lambda: has_condition(cluster, "border-0", "healthy") and cluster.get_metric(
+            "border-0", "blocknat_fast_path_packets_total", direction="inbound"))
+        assert streams.take_loss_times() == []
+
+    with cluster.create_socket("internet", socket.SOCK_DGRAM) as server, \
+            cluster.create_socket("vm-0", socket.SOCK_DGRAM) as client:
+        server.bind(("198.51.100.1", 0))
+        client.sendto(b"", server.getsockname())
+        public_endpoint, payload = server.recvfrom(1)[1], random.Random(1).randbytes(7000)
+        initial_count = count_xdp_frames("uplink")
+        server.sendto(payload, public_endpoint)
+        assert client.recv(8000) == payload
+        assert count_xdp_frames("uplink") == initial_count + 1
 
 
 def test_every_packet_for_a_paused_daemon_is_counted(single_border):
