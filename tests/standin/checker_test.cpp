@@ -270,7 +270,7 @@ TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
   send_from_port(5000, 100, kSyn);
   send_from_port(5000, 101, kFin, FlowTag::kClosing);
   send_from_port(5001, 102, kSyn);
-  send_from_port(5000, 102, kAck, FlowTag::kClosing);
+  send_from_port(5000, 103, kAck, FlowTag::kClosing);
   send_from_port(5001, 103, kAck);
   EXPECT_EQ(violations, ViolationCounts{});
   send_from_port(5002, 104, kSyn);

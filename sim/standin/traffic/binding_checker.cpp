@@ -38,10 +38,11 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
-/// Returns true if `packet` closes an earlier flow of the VM that has since reused the tuple.
+/// Returns true if `packet` closes an earlier flow of the VM that has since reused the tuple. Send
+/// times do not order the two, because a first packet may wait in the NAT. Had that flow been live,
+/// the reuse itself would have been reported.
 bool is_overtaken_close(const Binding& binding, const Packet& packet) {
-  return binding.vm == packet.tag.vm && (packet.tag.flags & FlowTag::kClosing) != 0 &&
-         packet.tag.observation <= binding.send_tick;
+  return binding.vm == packet.tag.vm && (packet.tag.flags & FlowTag::kClosing) != 0;
 }
 
 }  // namespace
