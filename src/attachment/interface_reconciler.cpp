@@ -89,9 +89,10 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
   const InterfacePolicy current_policy = policy.query_interface(*link);
   const MonotonicTime current_time = get_monotonic_time();
   state.policy = merge_policies(state.policy, current_policy);
+  state.policy_expiry_time = std::min(state.policy_expiry_time, current_time + kPolicyRetention);
   if (state.policy == current_policy || current_time >= state.policy_expiry_time) {
     state.policy = current_policy;
-    state.policy_expiry_time = current_time + kPolicyRetention;
+    state.policy_expiry_time = kNoDeadline;
   }
   Binding binding = make_binding(vm, *link);
   if (state.binding && state.binding->guest_id == 0 &&

@@ -63,7 +63,7 @@ class InterfaceReconciler {
     Result<Binding> binding = tl::make_unexpected(Error());
     InterfacePolicy policy;
     /// Until then, `policy` keeps the rules that have disappeared.
-    MonotonicTime policy_expiry_time;
+    MonotonicTime policy_expiry_time = kNoDeadline;
   };
   /// The binding that each VM should have.
   using Plan = std::map<VmId, Result<Binding>>;

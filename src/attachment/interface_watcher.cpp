@@ -11,9 +11,9 @@
 namespace blocknat::attachment {
 namespace {
 
-/// For what the kernel does not announce: drop counters, tcx programs, the legacy iptables and
-/// ebtables, and the release of a TAP by another process.
-constexpr Duration kPollInterval = 2s;
+/// For what the kernel does not announce: drop counters, tcx programs, and the legacy iptables
+/// and ebtables.
+constexpr Duration kPollInterval = 5s;
 constexpr Duration kRetryInterval = 50ms;
 /// Limits the passes, and their use of the RTNL lock, under a stream of notifications.
 constexpr Duration kMinPassGap = 5ms;

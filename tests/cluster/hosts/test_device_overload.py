@@ -65,4 +65,4 @@ def test_frames_that_overflow_a_vms_queue_are_counted(cluster, interface):
         flow.client.sendto(bytes(8000), flow.server.getsockname())
     cluster.run_cli("dev", "resume", "host-0")
 
-    wait_until(lambda: count_segments() - initial_count >= 8 * frame_count, timeout=10, description="every segment")
+    wait_until(lambda: count_segments() - initial_count >= 8 * frame_count, description="every segment")
