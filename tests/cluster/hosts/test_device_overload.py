@@ -1,5 +1,6 @@
 """Changes of the interfaces do not block the packet thread, and what a device's queue drops is counted."""
 
+import contextlib
 import re
 import socket
 import subprocess
@@ -17,14 +18,23 @@ def cluster(request, create_cluster):
     return start_region(create_cluster(), request.param)
 
 
+@contextlib.contextmanager
+def trace_main_thread(pid, output_path):
+    """-yy names each descriptor's protocol or device."""
+    with subprocess.Popen(["strace", "-yy", "-o", output_path, "-p", str(pid), "-e",
+                           "trace=socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"],
+                          stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.terminate()
+
+
 def test_packet_thread_neither_opens_nor_closes_interfaces(cluster, tmp_path):
     declare_vm(cluster, "first", "10.0.0.1", "port0")
     UdpFlow.open(cluster, "first")
-    # Without -f, strace follows only the main thread. -yy names each descriptor's protocol or device.
-    with subprocess.Popen(["strace", "-yy", "-o", tmp_path / "trace", "-p", str(cluster.get_nodes()["host-0"]["pid"]),
-                           "-e", "trace=socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"],
-                          stderr=subprocess.PIPE, text=True) as tracer:
-        assert "attached" in tracer.stderr.readline()
+    with trace_main_thread(cluster.get_nodes()["host-0"]["pid"], tmp_path / "trace"):
         for index, interface in enumerate(["vnet1", "tap:nat2"], start=2):
             declare_vm(cluster, "second", f"10.0.0.{index}", interface)
             wait_for_guest(cluster, "second")
@@ -34,7 +44,6 @@ def test_packet_thread_neither_opens_nor_closes_interfaces(cluster, tmp_path):
         cluster.run_cli("delete", "--yes", "vms", "second")
         wait_until(lambda: "bngw" in cluster.run_in("host-0", "ip", "link").stdout)
         wait_for_guest(cluster, "first")
-        tracer.terminate()
 
     calls = (tmp_path / "trace").read_text().splitlines()
     assert any("<TCP" in call for call in calls), "the trace lacks the agent's reports"

@@ -1,6 +1,7 @@
 """The libvirt hook, with the real CLI and cluster, a mock of virsh, and network namespaces as guests."""
 
 import contextlib
+import fcntl
 import json
 import shutil
 import socket
@@ -100,7 +101,10 @@ class Hypervisor:
             run_ip_commands(self.cluster, self.host_name, f"link delete {device}")
 
     def stop_watcher(self):
-        shutil.rmtree(self.directory / "run", ignore_errors=True)
+        """Returns after the hook's process has ended, as in a crash of the host."""
+        (self.directory / "run/owner").write_text("")
+        with open(self.directory / "run/lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
 
     def wait_for_scan(self):
         """Returns once the hook's process has finished a scan that started after this call."""
