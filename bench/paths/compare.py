@@ -11,6 +11,7 @@ from bench.simulator import SCENARIO_DIRECTORY, Document, read_scenario, run_sce
 
 REFERENCE_SYSTEM = "0.1.0"
 ARGUMENTS_BY_SYSTEM: dict[str, list[str]] = {
+    "direct+XDP": ["--egress=direct", "--border-argument=--xdp=on"],
     "direct egress": ["--egress=direct"],
     "tunnel": [],
     REFERENCE_SYSTEM: [],
@@ -111,7 +112,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--reference-directory", type=Path, required=True, help="the programs of release 0.1.0")
     parser.add_argument("--scenario", type=Path, default=SCENARIO_DIRECTORY / "speed/busy-host.yaml")
-    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS[1:],
+                        help="default: all but direct+XDP")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--short", action="store_true", help="finish in under 5 minutes instead of 14")
     options = parser.parse_args()
