@@ -66,6 +66,8 @@ def test_moved_route_of_one_host_among_thousands_is_followed_at_once(single_bord
 
     with DatagramStreams(cluster, vm_names=["vm-0"]) as streams:
         for device in ["eth1", "eth0"] * 3:
+            # The daemon's own packets would follow any route.
+            assert_forwarded_in_kernel(cluster, "border-0", "blocknat_border_packets_total", streams)
             run_commands(cluster, "border-0", f"route replace {host_address} dev {device}\n")
             streams.wait_for_complete_rounds(25)
             initial_count = count_sent_packets(cluster, "border-0", "eth1")
