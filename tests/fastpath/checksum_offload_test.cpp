@@ -245,6 +245,21 @@ TEST_F(ChecksumOffloadTest, SegmentationOffloadWithAWrongChecksumPositionReaches
   EXPECT_EQ(segment_count, 2);
 }
 
+TEST_F(ChecksumOffloadTest, SegmentsBeyondTheIpLengthAreLeftToTheDaemon) {
+  open_flow();
+  Bytes segment = make_partial_segment(establish_connection(), Bytes(1));
+  segment.resize(1000);
+
+  link_->send_packet(segment, {.flags = OffloadHeader::kNeedsChecksum,
+                               .segmentation = OffloadHeader::kSegmentTcp,
+                               .segment_size = 100,
+                               .checksum_start = sizeof(Ipv4Header),
+                               .checksum_offset = offsetof(TcpHeader, checksum)});
+
+  // The kernel handles a frame before the send returns.
+  EXPECT_EQ(link_->receive_at_border().size(), 0);
+}
+
 TEST_F(ChecksumOffloadTest, DirectUdpSegmentsKeepTheirPortAndIdentificationWhateverTheGuestAsks) {
   constexpr std::uint8_t kFragmentUdp = 3;
   open_flow();

@@ -94,7 +94,10 @@ inline PacketHeaders* find_plain_packet(const auto& buffer, uint32_t offset,
     return nullptr;
   }
   const uint32_t total_length = packet->ip.total_length.get();
-  if (total_length < kMinPacketSize || offset + total_length > get_frame_length(buffer)) {
+  // Linux segments the whole frame, so padding would leave as payload that nothing has counted.
+  const uint32_t frame_length = get_frame_length(buffer);
+  if (total_length < kMinPacketSize || offset + total_length > frame_length ||
+      (offset + total_length < frame_length && get_segment_size(buffer) != 0)) {
     return nullptr;
   }
   if (packet->ip.protocol == IpProtocol::Udp) {
