@@ -153,6 +153,8 @@ class Vm final : public flow::FlowListener {
   /// and waiting packets are tried again.
   MonotonicTime release_time_;
   MonotonicTime search_time_;
+  /// The TCP and datagram ports at the last search of all ports.
+  std::uint32_t searched_port_count_ = 0;
   MonotonicTime resize_time_;
   MonotonicTime retry_time_;
   /// The values of VmState's counters at the last census.

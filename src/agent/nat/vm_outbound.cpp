@@ -15,6 +15,8 @@ constexpr flow::Direction kOutbound = flow::Direction::Outbound;
 constexpr Ipv4Address kDummyAddress{192, 0, 0, 8};
 /// Searches of all ports take about a twentieth of a CPU at most, after a burst.
 constexpr Duration kSearchIntervalPerPort = 1us;
+/// A VM without a free port would otherwise spend that whole allowance on searches that fail.
+constexpr Duration kFailedSearchIntervalPerPort = 20us;
 constexpr Duration kSearchBurst = 100ms;
 
 /// A large datagram counts as several packets, which bounds the queue in bytes too.
@@ -132,6 +134,12 @@ bool Vm::is_at_port_limit(flow::Context context) {
 
 flow::OpenResult Vm::search_all_ports(flow::Context& context) {
   flow::PortSearch search = flow::start_port_search(context, get_state());
+  const std::uint32_t port_count = flow::get_port_count(get_state(), IpProtocol::Tcp) +
+                                   flow::get_port_count(get_state(), IpProtocol::Udp);
+  if (port_count > std::exchange(searched_port_count_, port_count)) {
+    // The new ports are free.
+    search_time_ = std::min(search_time_, host_.current_time);
+  }
   if (search.port_count == 0 || search_time_ > host_.current_time + kSearchBurst) {
     return search.result;
   }
@@ -148,7 +156,9 @@ flow::OpenResult Vm::search_all_ports(flow::Context& context) {
                         (search.first_position + count * stride) % search.port_count) == 0) {
     ++count;
   }
-  search_time_ = std::max(search_time_, host_.current_time) + count * kSearchIntervalPerPort;
+  search_time_ =
+      std::max(search_time_, host_.current_time) +
+      count * (count == search.port_count ? kFailedSearchIntervalPerPort : kSearchIntervalPerPort);
   return search.result;
 }
 
