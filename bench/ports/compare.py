@@ -47,11 +47,20 @@ def make_staggered_case() -> Document:
     return scenario
 
 
+def make_open_case() -> Document:
+    """Returns a scenario with ten crawlers in which connections stay open, so that no port can be reused early."""
+    scenario = make_crawler_case(1, crawler_count=10)
+    for traffic in scenario["traffic"]:
+        traffic["lifetime"] = {"median": "60s"}
+    return scenario
+
+
 def make_cases() -> dict[str, Document]:
     cases = {
         f"{factor}x-crawlers{crawlers}-destinations{destinations}": make_crawler_case(factor, crawlers, destinations)
         for factor in (1, 10, 50) for crawlers in (1, 10) for destinations in (1, 1000)
     }
+    cases["open-connections"] = make_open_case()
     cases["10x-staggered"] = make_staggered_case()
     for factor in (1, 10):
         cases[f"{factor}x-static"] = make_crawler_case(factor, min_ports_per_vm=320, max_ports_per_vm=320)
