@@ -21,6 +21,8 @@ a smaller `block_size` reduces it there. Floors are rounded too: 40 VMs with 1,4
 Against that, a VM now reuses its own closed TCP tuples, so those ports are wanted but not required: in `block-transfer`, 12,000 short
 connections/s no longer drain one address at all.
 
+The model has no DNS. A VM that queries four or more DNS servers keeps 1,024 ports while the pool has room, which can add far more than ownership does.
+
 Memory at 60,000 VMs and a million leases, peak of the largest controller and of one border, on 2 cores:
 
 | Version | Controller MB | Border MB |
