@@ -47,7 +47,8 @@ with 400 VMs a minute attached and detached, on two cores of a machine with a lo
 | Echo, maximum | 38, 194, 45 | 8.0, 7.8, 6.4 |
 | New connection, maximum | 30, 188, 45 | 8, 8, 8 |
 
-The reported 650 ms did not recur. The right column still had 0.1.0's flow table.
+The reported 650 ms did not recur. The right column still had 0.1.0's flow table. With the new one, at a load
+average of 55 to 70 and not alternated, the echo maximum was 21, 25 and 13 ms, and a new connection's 8, 9 and 6 ms.
 
 ## Uncounted drops
 
