@@ -26,9 +26,9 @@ Repetition alone varies neither the multipath hash nor the test order, so we als
 | Failure | Cause | State |
 | --- | --- | --- |
 | The audit's throttled agent was revoked, at a load average above 200 | It got no CPU for 4.8 s, and `host_timeout` is 4 s. | The audit raises `host_timeout` while it throttles an agent. |
-| An address transfer timed out, with three audits on three CPUs | The VM opened flows too slowly to need the streamed blocks, or its starved agent limited 10,000 streams as a flood. | The VM's floor is the whole address. The default run has 1,250 streams, and the extended one 10,000. |
+| An address transfer timed out, with three audits on three CPUs | The VM opened flows too slowly to need the streamed blocks, or its starved agent limited the streams as a flood. | The VM's floor is the whole address, and it opens few flows until the probation ends. The default run has 313 streams, one per block (1,250 still caused the limit), and the extended one 10,000. |
 | An agent stalled for 1.8 s while it attached a VM, at a load average of 100 | Its packet thread waited for the RTNL lock, which all namespaces share. | Attaching has its own thread. |
-| A reply gap of 2.07 s in the same five seconds | Probably that lock again: the development router needs it to change a route. | Open. The test then passed 40 of 40 runs. |
+| A reply gap of 2.07 s in the same five seconds, and one of 3.3 s in the audit | Probably that lock again: the development router needs it to change a route. In the audit, it kept sending to a killed border, and the kill itself took 6 s. | The audit measures the wait for the lock and counts it as a stall. Open for other tests. |
 | `borders-restart` had a reply gap of 2.2 s and `reassignment-after-revocation` refused connections, at a load average above 200 | CPU starvation. Unlike the audit, the scenarios' checker does not subtract stalls. | Open |
 
 ## A restarted border that BIRD never announced

@@ -179,10 +179,10 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def prevent_revocation(self, host):
-        self.apply_manifest(settings=dict(host_timeout="1h"))
+        self.apply_manifest(settings=region.build_settings(self.packet_path, host_timeout="1h"))
         yield
         self.wait_until_ready([host])
-        self.apply_manifest(settings=dict(host_timeout=f"{region.HOST_TIMEOUT}s"))
+        self.apply_manifest(settings=region.build_settings(self.packet_path))
 
     def overload_without_revocation(self, host, duration, targets, wait_for_run):
         """On a busy machine, a throttled agent can get no CPU for longer than host_timeout."""

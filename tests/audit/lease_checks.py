@@ -65,19 +65,27 @@ def check_border_exits(record, statistics):
             yield event.time, f"{event.node} exited without a fault"
 
 
+def list_revoked_leases(record):
+    return {lease for event in record.get_events("leases") for lease in (Lease(*row) for row in event.added)
+            if lease.state in ("fencing", "quarantined")}
+
+
 def check_block_reuse(record, statistics):
     """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired.
 
     After a revocation, TCP needs to wait only for REUSE_DELAY after the previous owner's last packet.
     """
+    revoked_endpoints = {(lease.address, lease.first_port + offset)
+                         for lease in list_revoked_leases(record) for offset in range(lease.port_count)}
     blocks = {}  # {block: {client: (the time of its last packet, the end of its last hold)}}
     for binding in record.bindings:
         client, (address, port) = binding.flow_id[0], binding.endpoint
         owners = blocks.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
         for previous in owners.keys() - {client}:
             last_use_time, expiry_time = owners[previous]
-            if binding.protocol == "tcp" and any(start < binding.first_arrival and last_use_time < end + REUSE_DELAY
-                                                 for start, end in record.get_client_intervals("disruption", previous)):
+            if binding.protocol == "tcp" and binding.endpoint in revoked_endpoints and any(
+                    start < binding.first_arrival and last_use_time < end + REUSE_DELAY
+                    for start, end in record.get_client_intervals("disruption", previous)):
                 expiry_time = last_use_time + REUSE_DELAY
             else:
                 del owners[previous]
@@ -147,8 +155,7 @@ def check_lease_ends(record, statistics):
     A revoked one stays for REUSE_DELAY after its last packet. The probation of the next lease covers the rest.
     """
     bindings = group_by(record.bindings, lambda binding: binding.endpoint)
-    revoked_ids = {row[0] for event in record.get_events("leases") for row in event.added
-                   if Lease(*row).state in ("fencing", "quarantined")}
+    revoked_ids = {lease.id for lease in list_revoked_leases(record)}
     for lease, (last_seen, first_missed) in find_lease_ends(record).items():
         statistics["ended_leases"] += 1
         for port in range(lease.first_port, lease.first_port + lease.port_count):

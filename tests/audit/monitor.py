@@ -2,20 +2,25 @@
 
 import concurrent.futures
 import contextlib
+import fcntl
 import http.client
 import itertools
 import json
 import pathlib
+import socket
 import ssl
+import struct
 import threading
 import time
 import urllib.parse
 
+from audit.payload import MIN_STALL, REQUEST_INTERVAL
 from audit.record import Lease, Snapshot
 from audit.region import BORDERS, CONTROLLERS, HOSTS, build_idle_vm
 
 POLL_INTERVAL = 0.25
 API_PORT = 7401
+SIOCGIFMTU, SIOCSIFMTU = 0x8921, 0x8922
 
 
 class UnavailableError(Exception):
@@ -116,6 +121,16 @@ class Monitor:
                     self.event_log.append("stall", node=node, start=now - delay, end=now)
                 previous |= delays
 
+    def poll_routing_lock(self):
+        """Records a stall when the router could not change a route: all namespaces share the kernel's routing lock."""
+        with self.cluster.create_socket("router", socket.SOCK_DGRAM) as control_socket:
+            request = fcntl.ioctl(control_socket, SIOCGIFMTU, struct.pack("40s", b"lo"))
+            while not self.stop_event.wait(REQUEST_INTERVAL):
+                start = time.time()
+                fcntl.ioctl(control_socket, SIOCSIFMTU, request)
+                if time.time() - start > MIN_STALL:
+                    self.event_log.append("stall", node="router", start=start, end=time.time())
+
     def write_markers(self, node):
         """Declares one idle VM after another through `node`, and records each acknowledgment."""
         for index in itertools.count(CONTROLLERS.index(node), len(CONTROLLERS)):
@@ -128,10 +143,10 @@ class Monitor:
 
     @contextlib.contextmanager
     def run_threads(self):
-        with concurrent.futures.ThreadPoolExecutor(len(self.snapshots) + len(CONTROLLERS) + 1) as executor:
+        with concurrent.futures.ThreadPoolExecutor(len(self.snapshots) + len(CONTROLLERS) + 2) as executor:
             futures = [executor.submit(self.poll_leases, node) for node in self.snapshots]
             futures += [executor.submit(self.write_markers, node) for node in CONTROLLERS]
-            futures.append(executor.submit(self.poll_scheduler))
+            futures += map(executor.submit, [self.poll_scheduler, self.poll_routing_lock])
             try:
                 yield
             finally:

@@ -14,6 +14,8 @@ from audit.capture import ACK, SYN, read_capture
 from audit.payload import CONTROL_CLIENT, MIN_STALL, Kind
 from audit.region import BORDERS, IDLE_TIMEOUT, REUSE_DELAY
 
+MAX_ROUTER_STALL = 10
+
 
 class Lease(typing.NamedTuple):
     id: int
@@ -179,13 +181,22 @@ class Record:
         intervals += [(time, reply_times.get(key, time)) for key, time in request_times.items()]
         return [(start, end) for start, end in intervals if end - start > MIN_STALL]
 
+    @functools.cached_property
+    def router_stalls(self):
+        """The waits for the routing lock while a border had a fault, so that the router had a route to change."""
+        faults = [fault for fault in self.get_events("fault") if any(name in str(fault.arguments) for name in BORDERS)]
+        return [(event.start, min(event.end, event.start + MAX_ROUTER_STALL)) for event in self.get_events("stall")
+                if event.node == "router" and any(fault.start < event.end and event.start < fault.end
+                                                  for fault in faults)]
+
     def get_stalls(self, nodes):
         """Returns the intervals in which the control flows were delayed, or one of `nodes` waited for a CPU."""
         return merge_intervals(self.control_flow_stalls + [
             (event.start, event.end) for event in self.get_events("stall") if event.node in nodes])
 
     def get_client_stalls(self, client):
-        return self.get_stalls({*BORDERS, *self.get_assignments(client, "host", -math.inf, math.inf)})
+        hosts = self.get_assignments(client, "host", -math.inf, math.inf)
+        return merge_intervals(self.get_stalls({*BORDERS, *hosts}) + self.router_stalls)
 
     def get_client_intervals(self, event_type, client, margin=0):
         """Returns (start, end + `margin`) of each event of `event_type` that affects `client`."""

@@ -198,6 +198,10 @@ class RecordBuilder:
     def add_lease_end(self, time):
         return self.add_leases(CONTROLLERS[0], time, [], [LEASE])
 
+    def add_revoked_host(self):
+        self.add_leases(CONTROLLERS[0], 103.2, [LEASE._replace(state="quarantined")], [LEASE])
+        return self.add_event("disruption", clients=[1], start=100.1, end=101)
+
     def add_revocation(self, end_time):
         """LEASE carries a last packet at 103, and is then quarantined until `end_time`."""
         quarantined = LEASE._replace(state="quarantined")

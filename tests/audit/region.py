@@ -21,11 +21,13 @@ class PacketPath(typing.NamedTuple):
     agent_fast_path: str
     border_fast_path: str
     logged_gateways: tuple
+    has_direct_egress: bool = False
 
 
 PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),
                 "off": PacketPath("off", "off", tuple(ADDRESSES)),
                 "logged": PacketPath("on", "on", tuple(ADDRESSES)),
+                "direct": PacketPath("on", "on", ("wiki",), has_direct_egress=True),
                 "agents": PacketPath("on", "off", ("wiki",)),
                 "borders": PacketPath("off", "on", ("wiki",))}
 
@@ -75,6 +77,10 @@ def build_idle_vm(gateway, index):
                 interface=f"udp:127.0.0.1:{7420 + list(ADDRESSES).index(gateway)}/{index + 1}")
 
 
+def build_settings(packet_path, host_timeout=f"{HOST_TIMEOUT}s"):
+    return dict(host_timeout=host_timeout) | (dict(egress="direct") if packet_path.has_direct_egress else {})
+
+
 def build_manifest(packet_path):
-    return dict(settings=dict(host_timeout=f"{HOST_TIMEOUT}s"), vms=[build_vm(vm) for vm in VMS],
+    return dict(settings=build_settings(packet_path), vms=[build_vm(vm) for vm in VMS],
                 gateways=[build_gateway(name, address, packet_path) for name, address in ADDRESSES.items()])

@@ -40,7 +40,7 @@ class Report:
 
 
 def check_record(record):
-    stalls = record.get_stalls(HOSTS + BORDERS)
+    stalls = record.get_stalls([*HOSTS, *BORDERS, "router"])
     statistics = collections.Counter(stall_ms=round(1000 * sum(end - start for start, end in stalls)))
     for event in record.get_events("counter"):
         statistics[event.name] += event.value

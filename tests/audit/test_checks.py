@@ -154,10 +154,14 @@ VIOLATIONS = {
     "lease_ends_before_hold": ("check_lease_ends", lambda builder: builder.add_lease_end(103.8)),
     "short_quarantine": ("check_lease_ends", lambda builder: builder.add_revocation(104.8)),
     "tcp_in_released_block": ("check_block_reuse", lambda builder: builder.add_flow(2, 2002, 1080, 103.9, "tcp")),
-    "early_tcp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_event(
-        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 101.9, "tcp")),
-    "early_udp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_event(
-        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp").add_flow(
+    "tcp_after_disruption_without_revocation": ("check_block_reuse", lambda builder: builder.add_event(
+        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp")),
+    "loss_during_needless_router_stall": ("check_flow_survival", lambda builder: builder.add_lossy_flow(25).add_event(
+        "stall", node="router", start=101, end=102)),
+    "early_tcp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
+        2, 2002, 1080, 101.9, "tcp")),
+    "early_udp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
+        2, 2002, 1080, 102.1, "tcp").add_flow(
         2, 2003, 1081, 103.9)),
     "flow_log_loss_on_another_host": ("check_flow_log", lambda builder: builder.add_flow(
         1, 2002, 1026, 100, logged_client=2).add_event("dead_node", node="host-2", clients=[2], start=101, end=102)),
@@ -234,9 +238,11 @@ PERMITTED_CHANGES = {
     "timeout_during_own_fault": lambda builder: builder.add_timeout().add_event(
         "disruption", clients=[1], start=99, end=102.1),
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
+    "loss_while_router_cannot_withdraw_a_border": lambda builder: builder.add_lossy_flow(25).add_event(
+        "stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], "keep"),
     "quarantine": lambda builder: builder.add_revocation(105),
-    "tcp_in_revoked_block": lambda builder: builder.add_event(
-        "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp"),
+    "tcp_in_revoked_block": lambda builder: builder.add_revoked_host().add_flow(
+        2, 2002, 1080, 102.1, "tcp"),
     "lease_ends_after_hold": lambda builder: builder.add_lease_end(104),
     "port_bound_before_limit": lambda builder: builder.add_limited_flow(101.5).add_lost_request(2002, 100.5),
     "port_after_timeout_at_limit": lambda builder: builder.add_limited_flow(102.1),
