@@ -161,6 +161,9 @@ std::vector<Alert> ControllerCore::get_alerts() const {
                                   "plus one more controller or enough borders",
                                   to_string(entry->revision))});
   }
+  if (auto alert = find_outdated_agent_alert({log_, peers_, borders_, hosts_})) {
+    alerts.push_back(std::move(*alert));
+  }
   const HistoryLossEvidence* evidence = history_.find_evidence();
   if (const auto description =
           evidence != nullptr ? evidence->description : log_.get_head_state().get_history_loss()) {

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "protocol/tunnel.h"
 #include "state/features.h"
+#include "state/resources/defaults.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::controller {
@@ -50,6 +52,104 @@ TEST_F(FeatureRolloutTest, NewLeaderKeepsFeaturesWithoutHearingEveryNode) {
   run_for(3s);
   EXPECT_NE(get_leader().get_state().get_leader().controller(), "controller-0");
   EXPECT_TRUE(is_enabled(Feature::VmLeases));
+}
+
+/// Nodes of release 0.1.0 that appear after the features are enabled.
+class OutdatedNodeTest : public testing::Test, protected TestRegion {
+ protected:
+  int count_vms(std::size_t host_index) {
+    run_for(500ms);
+    return agents[host_index].view.get_config().vms_size();
+  }
+};
+
+TEST_F(OutdatedNodeTest, AgentGetsNoVmWhosePolicyItWouldIgnore) {
+  old_nodes = {"host-0", "host-1", "host-2"};
+  proto::VmSuspension& suspension = *manifest.add_vm_suspensions();
+  suspension.set_name("vm-0");
+  suspension.set_suspended(true);
+  manifest.mutable_gateways(1)->add_denied_destinations();
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  EXPECT_EQ(count_vms(0), 0);
+  EXPECT_EQ(count_vms(1), 1);
+  EXPECT_EQ(count_vms(2), 0);
+  EXPECT_EQ(count_vms(3), 1);
+  EXPECT_TRUE(has_alert("AgentOutdated"));
+
+  old_nodes = {"host-1"};
+  run_for(2s);
+  EXPECT_EQ(count_vms(0), 1);
+  EXPECT_EQ(count_vms(2), 1);
+  EXPECT_FALSE(has_alert("AgentOutdated"));
+}
+
+TEST_F(OutdatedNodeTest, FenceDoesNotSkipABorderThatForwardsWithoutAPermit) {
+  ASSERT_TRUE(lease_blocks(0, 2));
+  old_nodes = {"border-0"};
+  run_for(1s);
+  borders[0].is_connected = false;
+  restart_agent(0, /*proves_predecessor_dead=*/false);
+  run_for(60s);
+  EXPECT_EQ(get_leases().get_fencing_count(), 2);
+  EXPECT_TRUE(has_alert("FenceBlocked"));
+  EXPECT_TRUE(confirm_down({"border-0"}).has_value());
+  run_for(500ms);
+  EXPECT_EQ(get_leases().get_fencing_count(), 0);
+}
+
+TEST_F(OutdatedNodeTest, BorderBecomesAMemberOnlyAfterItsUpgrade) {
+  const auto is_member = [&] {
+    return get_leader().get_state().find_member_border("border-2") != nullptr;
+  };
+  proto::ApplyRequest removal = manifest;
+  removal.mutable_borders()->RemoveLast();
+  removal.set_prune(true);
+  borders[2].report.set_drained(true);
+  ASSERT_TRUE(apply_request(removal).has_value());
+  ASSERT_TRUE(run_until([&] { return !is_member(); }, 5s));
+  old_nodes = {"border-2"};
+  run_for(1s);
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  EXPECT_FALSE(run_until(is_member, 5s));
+  old_nodes.clear();
+  EXPECT_TRUE(run_until(is_member, 5s));
+}
+
+TEST_F(OutdatedNodeTest, FenceWaitsForEgressPermitsThatAnOldLeaderEnabled) {
+  ASSERT_TRUE(lease_blocks(0, 2));
+  for (std::size_t index = 0; index < 3; ++index) {
+    kill_controller(index);
+  }
+  // A leader of release 0.1.0 copies direct_egress as an unknown field, and sets no other.
+  proto::LogEntry entry;
+  entry.set_format_version(kLogFormatVersion);
+  entry.set_epoch(log.epoch);
+  entry.set_sequence(log.get_head().sequence + 1);
+  entry.set_previous_hash(log.get_head().hash);
+  proto::Settings& settings =
+      *entry.add_records()->mutable_resource_changes()->add_changes()->mutable_settings();
+  settings = make_default_settings();
+  settings.set_generation(100);
+  settings.set_direct_egress(true);
+  store::AppendRequest request{.entry = entry.SerializeAsString()};
+  request.new_head = to_log_head(decode_entry(request.entry)->revision);
+  log.entries.push_back(request);
+  for (std::size_t index = 0; index < 3; ++index) {
+    start_controller(index);
+  }
+  run_for(3s);
+  ASSERT_TRUE(get_leader().get_state().get_resources().get_settings().direct_egress());
+
+  for (const std::size_t host_index : {0, 1}) {
+    ASSERT_TRUE(lease_blocks(host_index, 2));
+    restart_agent(host_index, /*proves_predecessor_dead=*/false);
+    run_for(tunnel::EgressPermit::kLifetime);
+    EXPECT_EQ(get_leases().get_fencing_count(), 2) << "host-" << host_index;
+    run_for(2s);
+    EXPECT_EQ(get_leases().get_fencing_count(), 0) << "host-" << host_index;
+    // The second fence follows the end of direct egress.
+    ASSERT_TRUE(apply_request(manifest).has_value());
+  }
 }
 
 }  // namespace

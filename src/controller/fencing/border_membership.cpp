@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/features.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -12,11 +14,20 @@ bool can_remove_border(const ClusterView& view, const proto::Border& member,
          !view.is_border_heard(member, current_time);
 }
 
-/// A member that is not running would block every fence.
+bool supports_enabled_features(const ClusterState& state, const BorderRecord& border) {
+  return std::ranges::all_of(kFeatureDefinitions, [&](const FeatureDefinition& definition) {
+    return !definition.concerns_borders ||
+           !has_feature(state.get_enabled_features(), definition.feature) ||
+           has_feature(border.report.node_version().features(), definition.feature);
+  });
+}
+
+/// A member that is not running, or cannot apply the log, would block every fence.
 bool can_add_border(const ClusterView& view, const proto::Border& border,
                     MonotonicTime current_time) {
-  return view.get_state().find_member_border(border.name()) == nullptr &&
-         view.borders.find_heard_record(border.name(), current_time) != nullptr;
+  const BorderRecord* record = view.borders.find_heard_record(border.name(), current_time);
+  return view.get_state().find_member_border(border.name()) == nullptr && record != nullptr &&
+         supports_enabled_features(view.get_state(), *record);
 }
 
 void add_member(const proto::Border& border, proto::BorderMembership& membership) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "state/features.h"
 #include "state/permit_rules.h"
 
 namespace blocknat::controller {
@@ -126,8 +127,14 @@ bool FenceBarrier::advance_permit_wait(MonotonicTime current_time) {
   if (wait && std::ranges::any_of(wait->boot_ids, has_ended)) {
     wait.reset();
   }
-  const bool can_skip_borders =
-      is_established(witnesses_.get_marker()) && is_witnessed() && can_skip_missing_borders();
+  const auto forwards_without_permit = [&](const std::string& name) {
+    const BorderRecord* border = view_.borders.find_record(name);
+    return border != nullptr &&
+           !has_feature(border->report.node_version().features(), Feature::Witnesses);
+  };
+  const bool can_skip_borders = is_established(witnesses_.get_marker()) && is_witnessed() &&
+                                can_skip_missing_borders() &&
+                                std::ranges::none_of(missing_borders_, forwards_without_permit);
   const bool can_skip_witnesses =
       missing_borders_.empty() &&
       view_.log.get_revealed_revision().sequence >= rounds_->target_sequence;

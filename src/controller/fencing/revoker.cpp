@@ -93,10 +93,11 @@ void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime cu
     witnesses_.settle_witnesses();
   }
   // No border gives these leases' holders an egress permit any more, but they may have one (S12).
-  const Duration permit_wait =
-      view_.get_state().get_resources().get_settings().has_had_direct_egress()
-          ? tunnel::EgressPermit::kMaxLifetime
-          : 0s;
+  // A leader of release 0.1.0 commits direct_egress without has_had_direct_egress.
+  const proto::Settings& settings = view_.get_state().get_resources().get_settings();
+  const Duration permit_wait = settings.direct_egress() || settings.has_had_direct_egress()
+                                   ? tunnel::EgressPermit::kMaxLifetime
+                                   : 0s;
   for (const LeaseReference& lease : result.fenced_leases) {
     fenced_blocks_.add_lease(lease, current_time + permit_wait);
   }

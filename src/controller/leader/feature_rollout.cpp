@@ -1,6 +1,9 @@
 #include "controller/leader/feature_rollout.h"
 
+#include <fmt/format.h>
+
 #include "state/features.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::controller {
 namespace {
@@ -74,6 +77,22 @@ std::uint64_t compute_available_features(const ClusterView& view) {
     }
   }
   return features;
+}
+
+std::optional<Alert> find_outdated_agent_alert(const ClusterView& view) {
+  const ResourceSet& resources = view.get_state().get_resources();
+  for (const proto::Host& host : resources.get_hosts()) {
+    const HostRecord& record = view.hosts.get_record(HostId(host.uid()));
+    if (record.config_digest != 0 &&
+        !has_feature(record.node_version.features(), Feature::VmPolicy) &&
+        has_restricted_vm(resources, host)) {
+      return Alert{"AgentOutdated",
+                   fmt::format("upgrade host {}: release {} cannot enforce a suspension or "
+                               "denied_destinations, so its VMs that have either are detached",
+                               host.name(), get_release(record.node_version))};
+    }
+  }
+  return std::nullopt;
 }
 
 std::string get_release(const proto::NodeVersion& version) {

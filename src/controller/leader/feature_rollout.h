@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,9 @@ std::vector<PendingFeature> list_pending_features(const ClusterView& view);
 
 /// Returns the mask of the features that are enabled, or that a leader may enable now.
 std::uint64_t compute_available_features(const ClusterView& view);
+
+/// Names a host whose agent is not given some of its VMs, because it lacks Feature::VmPolicy.
+std::optional<Alert> find_outdated_agent_alert(const ClusterView& view);
 
 /// Returns the release of a node that has sent `version`.
 std::string get_release(const proto::NodeVersion& version);

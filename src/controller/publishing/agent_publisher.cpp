@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "state/features.h"
-
 namespace blocknat::controller {
 namespace {
 
@@ -35,7 +33,7 @@ bool AgentPublisher::handle_report(SessionId session_id, const std::string& host
   session.report_sequence = report.report_sequence();
   session.applied_revision = from_proto(report.applied_revision());
   session.unanswered_time = session.unanswered_time.value_or(current_time);
-  session.supports_vm_leases = has_feature(report.node_version().features(), Feature::VmLeases);
+  session.features = report.node_version().features();
   session.needs_answer = true;
   queue_session(session_id, session);
   return true;
@@ -235,7 +233,7 @@ void AgentPublisher::send_update(SessionId session_id, Session& session,
   } else if (host == nullptr) {
     update_.set_status(proto::AgentUpdate::UNKNOWN_HOST);
     session.baseline = {};
-  } else if (views_.build_update(*host, session.supports_vm_leases, session.baseline, update_)) {
+  } else if (views_.build_update(*host, session.features, session.baseline, update_)) {
     session.baseline_revision = state_.get_revision();
     session.stall_time = session.stall_time.value_or(current_time);
   }

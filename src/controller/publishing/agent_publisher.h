@@ -63,7 +63,7 @@ class AgentPublisher : public StateObserver {
     std::vector<proto::AgentQuery> queries;
     /// The oldest report that has no answer.
     std::optional<MonotonicTime> unanswered_time;
-    bool supports_vm_leases = false;
+    std::uint64_t features = 0;
     bool needs_answer = false;
     /// There is something to send, whether or not a report needs an answer.
     bool has_changes = false;

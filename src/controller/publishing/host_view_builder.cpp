@@ -7,6 +7,7 @@
 #include "controller/allocation/slice_planner.h"
 #include "state/features.h"
 #include "state/host_view.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::controller {
 namespace {
@@ -157,7 +158,7 @@ std::uint32_t HostViewBuilder::get_published_floor(GatewayId gateway_id) {
   return iterator->second.floor_ports_per_vm;
 }
 
-bool HostViewBuilder::build_update(const proto::Host& host, bool supports_vm_leases,
+bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_features,
                                    AgentBaseline& baseline, proto::AgentUpdate& update) {
   const HostId host_id(host.uid());
   const Incarnation incarnation = state_.get_incarnation(host_id);
@@ -165,12 +166,16 @@ bool HostViewBuilder::build_update(const proto::Host& host, bool supports_vm_lea
   update.set_process_nonce(incarnation.process_nonce);
   update.set_enabled_features(state_.get_enabled_features());
   update.set_vm_leases_enabled(has_feature(state_.get_enabled_features(), Feature::VmLeases));
-  update.set_config_digest(get_config_digest(host));
+  const bool omits_restricted_vms = !has_feature(agent_features, Feature::VmPolicy) &&
+                                    has_restricted_vm(state_.get_resources(), host);
+  // With another digest, the agent gets the omitted VMs once it is upgraded.
+  update.set_config_digest(omits_restricted_vms ? ~get_config_digest(host) | 1
+                                                : get_config_digest(host));
   if (std::exchange(baseline.config_digest, update.config_digest()) != update.config_digest()) {
-    build_config(host, *update.mutable_config());
+    build_config(host, omits_restricted_vms, *update.mutable_config());
   }
   add_leases(host_id, baseline, update);
-  add_pool_flags(host, supports_vm_leases, update);
+  add_pool_flags(host, has_feature(agent_features, Feature::VmLeases), update);
   return update.has_config() || update.base_lease_digest() != update.lease_digest();
 }
 
@@ -212,7 +217,8 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
   return summary;
 }
 
-void HostViewBuilder::build_config(const proto::Host& host, proto::HostConfig& config) {
+void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricted_vms,
+                                   proto::HostConfig& config) {
   const ResourceSet& resources = state_.get_resources();
   *config.mutable_host() = host;
   *config.mutable_settings() = resources.get_settings();
@@ -223,7 +229,10 @@ void HostViewBuilder::build_config(const proto::Host& host, proto::HostConfig& c
     gateway.set_floor_ports_per_vm(get_published_floor(gateway_id));
   }
   for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host.uid())) {
-    *config.add_vms() = *resources.get_vms().find_by_uid(vm_uid);
+    const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
+    if (!omits_restricted_vms || !is_restricted(resources, vm)) {
+      *config.add_vms() = vm;
+    }
   }
 }
 

@@ -38,8 +38,9 @@ class HostViewBuilder {
   bool record_demand(HostId host_id, const proto::BlockDemand& demand, MonotonicTime current_time);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
-  /// Limits are per VM if the agent `supports_vm_leases`, and otherwise per gateway.
-  bool build_update(const proto::Host& host, bool supports_vm_leases, AgentBaseline& baseline,
+  /// If `agent_features` lacks VmLeases, limits are per gateway instead of per VM. If it lacks
+  /// VmPolicy, the VMs that are suspended or have denied destinations are omitted.
+  bool build_update(const proto::Host& host, std::uint64_t agent_features, AgentBaseline& baseline,
                     proto::AgentUpdate& update);
 
   std::uint64_t get_config_digest(const proto::Host& host) { return get_summary(host).digest; }
@@ -63,7 +64,7 @@ class HostViewBuilder {
   const ConfigSummary& get_summary(const proto::Host& host);
   void invalidate_gateway_hosts(GatewayId gateway_id, std::vector<HostId>& changed_hosts);
   std::uint32_t get_published_floor(GatewayId gateway_id);
-  void build_config(const proto::Host& host, proto::HostConfig& config);
+  void build_config(const proto::Host& host, bool omits_restricted_vms, proto::HostConfig& config);
   void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update) const;
   /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);

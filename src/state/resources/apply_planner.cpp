@@ -122,7 +122,8 @@ class Planner {
                                         settings.generation(), current.generation()));
     }
     settings.set_generation(current.generation());
-    settings.set_has_had_direct_egress(current.has_had_direct_egress() || settings.direct_egress());
+    settings.set_has_had_direct_egress(current.has_had_direct_egress() || current.direct_egress() ||
+                                       settings.direct_egress());
     if (settings.SerializeAsString() != current.SerializeAsString()) {
       settings.set_generation(current.generation() + 1);
       *change_set_.add_changes()->mutable_settings() = settings;
