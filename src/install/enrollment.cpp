@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "api/client/api_client.h"
+#include "api/client/client_context.h"
 #include "base/default_ports.h"
 #include "config/json_reader.h"
 #include "install/node_config.h"
@@ -135,6 +136,19 @@ Status save_controller_files(const InstallLayout& layout, const Key& store_key,
   return response.bootstrap ? bootstrap_store(layout) : Status();
 }
 
+/// Makes the existing context use the credentials of `role`, unless it uses the admin's.
+Status switch_context(const InstallLayout& layout, Role role) {
+  BLOCKNAT_ASSIGN_OR_RETURN(context, api::read_context_file(layout.get_context_file()));
+  for (const Role kept_role : {role, Role::Admin}) {
+    if (std::error_code error; fs::equivalent(context.credentials_directory,
+                                              layout.get_credentials_directory(kept_role), error)) {
+      return {};
+    }
+  }
+  context.credentials_directory = layout.get_credentials_directory(role);
+  return write_file_durably(layout.get_context_file(), api::format_context(context));
+}
+
 }  // namespace
 
 Result<std::map<std::string, std::string>> initialize_cluster(
@@ -192,7 +206,7 @@ Status join_cluster(const InstallLayout& layout, const std::string& token_text,
     BLOCKNAT_RETURN_IF_ERROR(save_controller_files(layout, store_key, response));
   }
   if (is_present(get_config_path(layout, token.role))) {
-    return {};
+    return is_daemon_role(token.role) ? Status() : switch_context(layout, token.role);
   }
   return write_node_config(layout, {token.role, token.controllers, underlay});
 }

@@ -81,10 +81,12 @@ Status run_join(JoinArguments arguments, bool has_config_directory) {
   }
   const std::filesystem::path config_path = install::get_config_path(arguments.layout, token.role);
   const bool has_config = ::access(config_path.c_str(), F_OK) == 0;
+  const std::string previous_config = read_file(config_path).value_or("");
   BLOCKNAT_RETURN_IF_ERROR(install::join_cluster(arguments.layout, token_text, underlay));
+  const bool is_config_kept = read_file(config_path).value_or("") == previous_config;
   fmt::print("Joined as {} {}, with credentials in {}.\n{} {}.\n", to_string(token.role),
              token.name, arguments.layout.get_credentials_directory(token.role).native(),
-             has_config ? "Kept the existing" : "Wrote", config_path.native());
+             is_config_kept ? "Kept the existing" : "Wrote", config_path.native());
   if (is_daemon) {
     fmt::print("Next:\n  systemctl {} blocknat-{}\n",
                has_config ? "reload-or-restart" : "enable --now", to_string(token.role));

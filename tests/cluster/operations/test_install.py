@@ -130,6 +130,18 @@ def test_client_certificates_are_renewed_on_use_and_tracked_while_idle(new_clust
     assert "alice" not in list_expiries(cluster.admin)
 
 
+def test_join_with_another_role_switches_every_context_but_an_admins(deployed):
+    hook = deployed.add_machine()
+    for role in "orchestrator", "hypervisor":
+        hook.join(deployed.create_token(role, "host-0"))
+    deployed.admin.join(deployed.create_token("viewer", "alice"))
+
+    deployed.admin.run_cli("certificate", "revoke", "orchestrator", "host-0")
+
+    assert hook.get_json("get", "gateways")["gateways"] == []
+    assert deployed.admin.get_json("get", "gateways")["gateways"] != []
+
+
 def test_doctor_accepts_a_host_that_is_applying_changes(deployed):
     with concurrent.futures.ThreadPoolExecutor() as executor:
         changes = executor.submit(lambda: [
