@@ -115,7 +115,7 @@ class ChangeHistoryRoutes {
 
  private:
   void start_search(const Request& request, history::ChangeQuery query,
-                    std::function<void(const history::ChangeSearchResult&)> handle_result) {
+                    const std::function<void(const history::ChangeSearchResult&)>& handle_result) {
     context_.require_caught_up();
     query.end_unix_ms =
         request.get_time("until", get_unix_milliseconds(), TimeDirection::Past).value_or(INT64_MAX);
@@ -124,7 +124,7 @@ class ChangeHistoryRoutes {
       result.has_gap |= !is_current;
       return result;
     };
-    queries_.start_query(search, std::move(handle_result));
+    queries_.start_query(search, handle_result);
   }
 
   ApiContext& context_;
