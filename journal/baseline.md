@@ -39,3 +39,9 @@ and `scenarios/hundred-hosts.yaml` pass and the README exists.
 
 It already has bundling, batched prefetch and flat tables, because the packet paths were written
 for the region's load from the start. A ratio to it therefore shows the gain of later tuning only.
+
+## 0.2.0 against the reference
+
+Commit 5300d28, on an idle machine, three alternating runs; the tables are in `docs/performance.md` and its pages.
+On TAP devices it is 1.08x of 0.1.0 with the tunnel, and about 1.2x with direct egress. The user-space translator is four times
+slower, so the simulated region refuses a quarter of its peak. That was found at the end of the round, and not profiled.
