@@ -155,11 +155,17 @@ def check_lease_ends(record, statistics):
     A revoked one stays for REUSE_DELAY after its last packet. The probation of the next lease covers the rest.
     """
     bindings = group_by(record.bindings, lambda binding: binding.endpoint)
-    revoked_ids = {lease.id for lease in list_revoked_leases(record)}
+    revoked_leases = list_revoked_leases(record)
+    revoked_ids = {lease.id for lease in revoked_leases}
     for lease, (last_seen, first_missed) in find_lease_ends(record).items():
         statistics["ended_leases"] += 1
+        # The flows of these VMs count toward their own, earlier lease of the block.
+        revoked_owners = [other.owners for other in revoked_leases
+                          if other.id < lease.id and other[1:4] == lease[1:4] and other.owners != lease.owners]
         for port in range(lease.first_port, lease.first_port + lease.port_count):
             for binding in bindings[lease.address, port]:
+                if any(repr(record.clients[binding.flow_id[0]].vm) in owners for owners in revoked_owners):
+                    continue
                 is_revoked = lease.id in revoked_ids
                 expiry_time = binding.last_departure + REUSE_DELAY if is_revoked else binding.get_expiry_time()
                 if binding.first_arrival < last_seen - MAX_REPLICA_LAG and first_missed < expiry_time:
