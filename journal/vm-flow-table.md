@@ -72,3 +72,7 @@ The user-space translator became slower. Single runs of `translator_benchmark` o
 
 A packet now pays for a copy of its flow and three atomic operations, and the profile has no single hot spot. Sweeping every 2 s cost
 about 2.2 us per connection, since a closed record is visited 30 times; busy tables are now swept at an eighth of the shortest timeout.
+
+On an idle machine the established packet costs 132 ns against 30, and the simulated region no longer fits ten agent processes. About a
+third of the translator's time is in prefetches and first loads of a bucket. Forcing the whole path inline gained nothing. Huge pages
+for the heap gained about a fifth in noisy runs, but BPF maps and tmpfs files do not get them, so only the simulator would gain.
