@@ -166,7 +166,7 @@ def get_unanswered_duration(record, flow):
                  *((event.start, event.end) for event in record.get_events("stopped_agent")
                    if flow.client in event.clients and (needs_daemon or not event.has_fast_path))]
     # An inbound flood loses replies, so it explains a timeout only if a request reached the server.
-    if record.flow_bindings[flow_id]:
+    if record.has_reached_server(flow_id):
         intervals += find_flood_exemptions(record, flow)
     return get_duration_outside(flow.start, last_attempt, get_excluded_intervals(record, flow.client, *intervals))
 

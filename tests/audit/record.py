@@ -74,6 +74,11 @@ class EventLog:
             print(json.dumps(dict(type=event_type, **fields)), file=file)
 
 
+def get_shift_invariant(packet):
+    """The NAT shifts only the upper halves of a sequence number and a timestamp."""
+    return packet.sequence & 0xffff, packet.timestamp_option[2:]
+
+
 def list_packet_identities(packet):
     """Returns the keys by which a request or SYN may be recognized after translation, the most exact first.
 
@@ -135,6 +140,17 @@ class Record:
     @functools.cached_property
     def flow_bindings(self):
         return group_by(self.bindings, lambda binding: binding.flow_id)
+
+    @functools.cached_property
+    def server_syn_keys(self):
+        return {get_shift_invariant(packet) for packet in self.server_packets
+                if not packet.is_outgoing and packet.flags & (SYN | ACK) == SYN}
+
+    def has_reached_server(self, flow_id):
+        """Also recognizes a shifted SYN, by a key that is too short to attribute a binding."""
+        return bool(self.flow_bindings[flow_id]) or any(
+            packet.flags & (SYN | ACK) == SYN and get_shift_invariant(packet) in self.server_syn_keys
+            for packet in self.flow_packets.get(flow_id, []))
 
     @functools.cached_property
     def tuple_replies(self):
