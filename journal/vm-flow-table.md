@@ -76,3 +76,14 @@ about 2.2 us per connection, since a closed record is visited 30 times; busy tab
 On an idle machine the established packet costs 132 ns against 30, and the simulated region no longer fits ten agent processes. About a
 third of the translator's time is in prefetches and first loads of a bucket. Forcing the whole path inline gained nothing. Huge pages
 for the heap gained about a fifth in noisy runs, but BPF maps and tmpfs files do not get them, so only the simulator would gain.
+
+## Checkers and immediate reuse
+
+Three checks assumed that a tuple rests for `reuse_delay`, and failed on correct runs.
+
+- The overloaded region reported four `double_bound` violations, without their details. Packet loss alone did not reproduce that. Borders that paused
+  for 450 ms did, 791 times: a SYN waited in a paused border while its repeat opened and closed the connection, and arrived after the VM's
+  next flow on the tuple. The checker now ignores a VM's packet that was sent before the last one of its current flow on that tuple. That the
+  region's four had this cause is an inference.
+- The audit blamed a lease that was released in its probation for the flows of the revoked lease before it.
+- The audit did not recognize a shifted SYN at the server, and so did not excuse a reply that a flood had dropped.

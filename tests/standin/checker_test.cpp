@@ -277,6 +277,14 @@ TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
   EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
 }
 
+TEST_F(BindingCheckerTest, DelayedSynOfAnEndedFlowTakesNoTupleButALaterSegmentDoes) {
+  send_from_port(5001, 102, kSyn);
+  send_from_port(5000, 100, kSyn);
+  EXPECT_EQ(violations, ViolationCounts{});
+  send_from_port(5000, 103, kAck);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
 TEST_F(BindingCheckerTest, AnsweredDnsTupleIsFreeEarlyOnlyForItsOwnVm) {
   send_from_port(5000, 100, 0, FlowTag::kOpening);
   send_from_port(5001, 600, 0, FlowTag::kOpening);

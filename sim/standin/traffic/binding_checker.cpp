@@ -38,11 +38,12 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
-/// Returns true if `packet` closes an earlier flow of the VM that has since reused the tuple. Send
-/// times do not order the two, because a first packet may wait in the NAT. Had that flow been live,
-/// the reuse itself would have been reported.
-bool is_overtaken_close(const Binding& binding, const Packet& packet) {
-  return binding.vm == packet.tag.vm && (packet.tag.flags & FlowTag::kClosing) != 0;
+/// Returns true if `packet` belongs to an earlier flow of the VM that has since reused the tuple:
+/// it was delayed, or it closes that flow. Had that flow been live, the reuse itself would have
+/// been reported. A new flow whose first packet has waited in the NAT is checked at its next one.
+bool is_overtaken(const Binding& binding, const Packet& packet) {
+  return binding.vm == packet.tag.vm && ((packet.tag.flags & FlowTag::kClosing) != 0 ||
+                                         packet.tag.observation < binding.send_tick);
 }
 
 }  // namespace
@@ -119,7 +120,7 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
         .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
     update_binding(successor, packet);
     if (successor.expiry_tick <= current_tick + clock_tolerance_ ||
-        (!is_new && !is_same_socket && is_overtaken_close(*binding, packet))) {
+        (!is_new && !is_same_socket && is_overtaken(*binding, packet))) {
       ++statistics_.events.expired_packets;
       return true;
     }
