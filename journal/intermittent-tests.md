@@ -29,6 +29,7 @@ Repetition alone varies neither the multipath hash nor the test order, so we als
 | An address transfer timed out, with three audits on three CPUs | The VM opened flows too slowly to need the streamed blocks, or its starved agent limited the streams as a flood. | The VM's floor is the whole address, and it opens few flows until the probation ends. The default run has 313 streams, one per block (1,250 still caused the limit), and the extended one 10,000. |
 | An agent stalled for 1.8 s while it attached a VM, at a load average of 100 | Its packet thread waited for the RTNL lock, which all namespaces share. | Attaching has its own thread. |
 | A reply gap of 2.07 s in the same five seconds, and one of 3.3 s in the audit | Probably that lock again: the development router needs it to change a route. In the audit, it kept sending to a killed border, and the kill itself took 6 s. | The audit measures the wait for the lock and counts it as a stall. Open for other tests. |
+| Flows of a killed host counted as broken on the tap path | The host restarted 1.9 s after its planned time, probably because its power-off waited for that lock. | The test's outage lasts 10 s. |
 | `borders-restart` had a reply gap of 2.2 s and `reassignment-after-revocation` refused connections, at a load average above 200 | CPU starvation. Unlike the audit, the scenarios' checker does not subtract stalls. | Open |
 
 ## A restarted border that BIRD never announced
