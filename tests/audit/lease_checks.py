@@ -135,6 +135,7 @@ def find_lease_ends(record):
     """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first.
 
     It omits a lease that another one for the same VMs replaced: a VM may get its own block back at once.
+    An owner that was deleted before the poll has no name.
     """
     ends, replaced_leases = {}, set()
     for node in CONTROLLERS:
@@ -142,7 +143,7 @@ def find_lease_ends(record):
             removed, added = previous.leases - current.leases, current.leases - previous.leases
             changed_ids = {lease.id for lease in added}
             for lease in (lease._replace(state="free") for lease in removed if lease.id not in changed_ids):
-                if any(other[1:5] == lease[1:5] and other.owners == lease.owners for other in added):
+                if any(other[1:5] == lease[1:5] and other.owners in (lease.owners, "[None]") for other in added):
                     replaced_leases.add(lease)
                 if lease not in ends or current.end < ends[lease][1]:
                     ends[lease] = previous.start, current.end
