@@ -79,7 +79,7 @@ for the heap gained about a fifth in noisy runs, but BPF maps and tmpfs files do
 
 ## Checkers and immediate reuse
 
-Three checks assumed that a tuple rests for `reuse_delay`, and failed on correct runs.
+Several checks assumed that a tuple rests for `reuse_delay`, and failed on correct runs.
 
 - The overloaded region reported four `double_bound` violations, without their details. Packet loss alone did not reproduce that. Borders that paused
   for 450 ms did, 791 times: a SYN waited in a paused border while its repeat opened and closed the connection, and arrived after the VM's
@@ -87,3 +87,5 @@ Three checks assumed that a tuple rests for `reuse_delay`, and failed on correct
   region's four had this cause is an inference.
 - The audit blamed a lease that was released in its probation for the flows of the revoked lease before it.
 - The audit did not recognize a shifted SYN at the server, and so did not excuse a reply that a flood had dropped.
+- With 28 clusters at once, the audit also rejected a SYN-ACK that answered the same VM's previous connection on the tuple, a reissued lease
+  whose VM was deleted before the next poll, and the quarantined blocks of a moved address, which have no lease ID.

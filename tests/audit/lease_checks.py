@@ -103,7 +103,8 @@ def check_lease_uniqueness(record, statistics):
         previous = frozenset()
         for snapshot in snapshots:
             added, previous = snapshot.leases - previous, snapshot.leases
-            for lease in added:
+            # A block that stays quarantined when its address moves has no lease, and the ID 0.
+            for lease in (lease for lease in added if lease.id != 0):
                 if blocks.setdefault(lease.id, lease[:4]) != lease[:4] or (
                         lease.host and hosts.setdefault(lease.id, lease.host) != lease.host):
                     yield snapshot.end, f"{node} has {lease}, also issued as {blocks[lease.id]} {hosts.get(lease.id)}"
@@ -121,6 +122,7 @@ def check_lease_history(record, statistics):
         for snapshot in record.snapshots[node]:
             changes = {lease.id: "free" for lease in previous - snapshot.leases}
             changes |= {lease.id: lease.state for lease in snapshot.leases - previous}
+            changes.pop(0, None)
             for lease_id, state in changes.items():
                 if ranks[state] < ranks[states.get(lease_id, "leased")]:
                     yield snapshot.end, f"lease {lease_id} went from {states[lease_id]} to {state} on {node}"
@@ -142,7 +144,7 @@ def find_lease_ends(record):
         for previous, current in itertools.pairwise(record.snapshots[node]):
             removed, added = previous.leases - current.leases, current.leases - previous.leases
             changed_ids = {lease.id for lease in added}
-            for lease in (lease._replace(state="free") for lease in removed if lease.id not in changed_ids):
+            for lease in (lease._replace(state="free") for lease in removed if lease.id not in {0, *changed_ids}):
                 if any(other[1:5] == lease[1:5] and other.owners in (lease.owners, "[None]") for other in added):
                     replaced_leases.add(lease)
                 if lease not in ends or current.end < ends[lease][1]:
@@ -160,12 +162,13 @@ def check_lease_ends(record, statistics):
     revoked_ids = {lease.id for lease in revoked_leases}
     for lease, (last_seen, first_missed) in find_lease_ends(record).items():
         statistics["ended_leases"] += 1
-        # The flows of these VMs count toward their own, earlier lease of the block.
-        revoked_owners = [other.owners for other in revoked_leases
-                          if other.id < lease.id and other[1:4] == lease[1:4] and other.owners != lease.owners]
+        # The flows that ended before this lease began count toward the revoked one before it.
+        has_revoked_predecessor = any(other.id < lease.id and other[1:4] == lease[1:4] for other in revoked_leases)
+        start_time = min(event.start for event in record.get_events("leases")
+                         if any(row[0] == lease.id for row in event.added)) if has_revoked_predecessor else 0
         for port in range(lease.first_port, lease.first_port + lease.port_count):
             for binding in bindings[lease.address, port]:
-                if any(repr(record.clients[binding.flow_id[0]].vm) in owners for owners in revoked_owners):
+                if binding.last_departure < start_time:
                     continue
                 is_revoked = lease.id in revoked_ids
                 expiry_time = binding.last_departure + REUSE_DELAY if is_revoked else binding.get_expiry_time()
