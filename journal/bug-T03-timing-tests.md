@@ -11,4 +11,4 @@ Their limits, timing and workloads are unchanged. They and a few similar tests n
 suite's own load, and no fault of the product: a starved daemon still loses replies.
 
 With two suites running at once, the audit's `stopped_agents` schedule failed once: a connection got no answer for 2.3 s after its agent had restarted. `/readyz`
-had succeeded 1.6 s before the agent opened its VMs' interfaces, while the routing lock was contended. That early readiness is not fixed.
+had succeeded 1.6 s before the agent opened its VMs' interfaces, while the routing lock was contended. That early readiness is [N148](bug-N148-ready-before-interfaces.md).

@@ -38,6 +38,9 @@ Status check_ready(const MonitoredComponents& components) {
     BLOCKNAT_RETURN_IF_ERROR(
         components.fast_path->get_load_status().value_or(make_error("the fast path is loading")));
   }
+  if (!components.devices.has_checked_initial_interfaces()) {
+    return make_error("the VMs' interfaces are being opened");
+  }
   if (components.core.get_borders().count_forwarding_borders() == 0) {
     return make_error("no border that forwards answers probes");
   }

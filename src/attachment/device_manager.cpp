@@ -128,6 +128,7 @@ void DeviceManager::attach_device(const proto::Vm& vm) {
     closing_thread_.emplace(loop_);
     watcher_.emplace(options_, bind_to_loop(&DeviceManager::apply_result));
   }
+  device.is_initial = confirmation_time_ == MonotonicTime{};
   device.is_own_tap = is_own_tap(vm);
   if (device.is_own_tap && !tap_monitor_) {
     tap_monitor_.emplace();  // The TAP passes nothing until the monitor has listed the links.
@@ -174,6 +175,12 @@ void DeviceManager::update_device(const proto::Vm& vm) {
 
 bool DeviceManager::has_checked_interfaces() const {
   return std::ranges::all_of(devices_, [](const auto& entry) { return entry.second->has_update; });
+}
+
+bool DeviceManager::has_checked_initial_interfaces() const {
+  return std::ranges::all_of(devices_, [](const auto& entry) {
+    return entry.second->has_update || !entry.second->is_initial;
+  });
 }
 
 bool DeviceManager::is_opening_interfaces() const {

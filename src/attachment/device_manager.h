@@ -78,7 +78,10 @@ class DeviceManager {
   void update_device(const proto::Vm& vm);
   /// Returns whether each VM's interface has been looked for.
   bool has_checked_interfaces() const;
-  /// Returns true until then, and for a limited time while a new gateway port does not forward.
+  /// The same for the VMs that were attached before the first confirm_declarations.
+  bool has_checked_initial_interfaces() const;
+  /// Returns true unless has_checked_interfaces does, and for a limited time while a new gateway
+  /// port does not forward.
   bool is_opening_interfaces() const;
   std::size_t discard_queued();
   /// Returns why the VM's interface carries no packets, or an empty string.
@@ -104,6 +107,7 @@ class DeviceManager {
     std::vector<std::span<std::uint8_t>> send_queue;
     std::vector<EthernetGateway::Prefix> prefixes;
     bool is_own_tap = false;
+    bool is_initial = false;
     bool has_update = false;
     bool is_reporting_loss = false;
     /// Set while InterfaceUpdate::awaits_gateway_port is.
