@@ -190,8 +190,8 @@ void AgentHarness::send_datagrams(std::span<const Datagram> datagrams) {
     tunnel::FrameReader reader(datagram.bytes);
     for (tunnel::Frame frame; reader.read_frame(frame);) {
       if (frame.get_kind() == tunnel::FrameKind::Probe) {
-        pending_probes_.emplace(current_time + probe_delay,
-                                std::pair(datagram.peer, frame.get_probe()));
+        last_probe = frame.get_probe();
+        pending_probes_.emplace(current_time + probe_delay, std::pair(datagram.peer, last_probe));
       } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
         pending_address_probes_.push_back(frame.get_address_probe());
       } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {

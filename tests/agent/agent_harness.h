@@ -82,6 +82,7 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   std::vector<proto::AgentReport> reports;
   std::vector<TunneledPacket> tunneled_packets;
   std::vector<std::pair<VmId, Bytes>> vm_packets;
+  tunnel::Probe last_probe;
   /// The silent border of each check.
   std::vector<Ipv4Address> path_checks;
   /// The border to which each of `path_checks` was sent.

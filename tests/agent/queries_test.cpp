@@ -57,6 +57,34 @@ TEST_F(UsageReportTest, ListsEveryVmOfACrowdedHost) {
   EXPECT_EQ(usage.vms_size(), kVmCount);
 }
 
+TEST_F(UsageReportTest, ReportAtItsSizeLimitIsIncomplete) {
+  constexpr int kVmCount = 6000;
+  declare_vms(kVmCount);
+  start_with_lease();
+  for (int index = 0; index < kVmCount; ++index) {
+    send_request(4000, VmId(100 + index));
+  }
+  const proto::HostUsage usage = wait_for_usage();
+  ASSERT_LT(usage.vms_size(), kVmCount);
+  EXPECT_FALSE(usage.is_complete());
+}
+
+TEST_F(UsageReportTest, ListsAVmThatHasCountersButHasCreatedNoFlow) {
+  start_with_lease();
+  proto::TranslatorSnapshot snapshot;
+  snapshot.set_format_version(1);
+  snapshot.add_vms()->set_vm_id(kVmId.get_value());
+  snapshot.mutable_vms(0)->mutable_counters()->set_idle_expired_flows(1);
+  checkpoint.set_translator(snapshot.SerializeAsString());
+  core.reset();
+  table_store = std::make_unique<nat::HeapTableStore>();
+  ASSERT_TRUE(resume_process());
+
+  const proto::HostUsage usage = wait_for_usage();
+  ASSERT_EQ(usage.vms_size(), 1);
+  EXPECT_EQ(usage.vms(0).created_flows(), 0);
+}
+
 TEST_F(UsageReportTest, ReportsTheFinalCountersOfARemovedVmAtOnceAndForAWhile) {
   start_with_lease();
   ASSERT_TRUE(send_request(4000));

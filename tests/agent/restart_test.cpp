@@ -43,6 +43,39 @@ TEST_F(RestartTest, SuccessorNeverUsesLeaseThatPredecessorReportedAsReleased) {
   EXPECT_EQ(reports.back().released_leases_size(), 1);
 }
 
+TEST_F(RestartTest, SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased) {
+  start_with_lease();
+  add_lease(2);
+  commit();
+  advance_time(10min);
+  ASSERT_EQ(reports.back().released_leases_size(), 1);
+  const LeaseId released_id(reports.back().released_leases(0).lease_id());
+
+  ASSERT_TRUE(resume_process());
+  commit();
+  for (std::uint16_t port = 4000; port < 4128; ++port) {
+    send_request(port);
+  }
+
+  EXPECT_EQ(tunneled_packets.size(), 64);
+  EXPECT_EQ(std::ranges::count(tunneled_packets, released_id, &TunneledPacket::lease_id), 0);
+}
+
+TEST_F(RestartTest, ProbesCarryTheHashOfTheRevisionBeforeAndAfterARestart) {
+  start_with_lease();
+  committed.mutable_revision()->set_hash(0x1234'5678'9abc'def0);
+  add_lease(2);
+  commit();
+  advance_time(2s);
+  EXPECT_EQ(last_probe.revision_hash, 0x9abc'def0);
+
+  is_controller_answering = false;
+  last_probe = {};
+  ASSERT_TRUE(resume_process());
+  advance_time(2s);
+  EXPECT_EQ(last_probe.revision_hash, 0x9abc'def0);
+}
+
 TEST_F(RestartTest, SuccessorNeverUsesLeaseThatABorderHasFenced) {
   start_with_lease();
   const auto request = send_request(4000);

@@ -64,6 +64,16 @@ class UsageCacheTest : public testing::Test, protected controller::TestRegion {
   const proto::Vm vm = get_vm("vm-0");
 };
 
+TEST_F(UsageCacheTest, ControllerAcceptsTheReportOfACrowdedHost) {
+  std::map<std::uint64_t, std::uint64_t> byte_counts{{vm.attachment_id(), 5}};
+  for (std::uint64_t index = 1; index < 4000; ++index) {
+    byte_counts[vm.attachment_id() + index] = 1000;
+  }
+  report_bytes(byte_counts);
+  ASSERT_GT(agents[0].report.statistics().size(), 16 << 10);
+  EXPECT_EQ(cache.get_vm_usage(vm, cache_time).outbound_bytes(), 5);
+}
+
 TEST_F(UsageCacheTest, VmIsStaleUntilAReportCoversIt) {
   cache.refresh_hosts(cache_time);
   EXPECT_TRUE(cache.is_vm_stale(vm));

@@ -55,15 +55,22 @@ MUTATIONS = {
         ("sim/deterministic/raft_group.cpp", r"request->expected_head != log_\.get_head\(\)",
          "request->expected_head.sequence > log_.entries.size()")]),
 }
+# Another safeguard masks each of these in the simulation. Name: (GoogleTest program, test, edit as above).
+MASKED_MUTATIONS = {
+    "released_lease": ("agent_test", "RestartTest.SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased",
+                       ("src/agent/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")),
+    "egress_permit_revision": ("border_test", "EgressPermitTest.RequiresTheRevisionOfTheHostsLastRevocation",
+                               MUTATIONS["egress_permit_revision"][1][0]),
+}
 
 
 def run_seeds(program, *arguments):
     return subprocess.run([program, *map(str, arguments)], capture_output=True, text=True)
 
 
-def build_mutant(edits, output_directory):
+def build_mutant(edits, output_directory, program_name=PROGRAM.name):
     """Links edited copies of source files ahead of the libraries that hold the originals."""
-    commands = subprocess.run(["ninja", "-t", "commands", PROGRAM.name], cwd=BUILD_DIRECTORY, check=True,
+    commands = subprocess.run(["ninja", "-t", "commands", program_name], cwd=BUILD_DIRECTORY, check=True,
                               capture_output=True, text=True).stdout.splitlines()
     object_paths = []
     for index, (source_name, pattern, replacement) in enumerate(edits):
@@ -112,3 +119,13 @@ def test_removal_of_a_safeguard_is_detected(safeguard, tmp_path):
         mutant.kill()
     assert detection is not None
     print(safeguard, detection)
+
+
+@pytest.mark.parametrize("safeguard", MASKED_MUTATIONS)
+def test_removal_of_a_masked_safeguard_fails_its_unit_test(safeguard, tmp_path):
+    program_name, test_name, edit = MASKED_MUTATIONS[safeguard]
+
+    result = subprocess.run([build_mutant([edit], tmp_path, program_name), f"--gtest_filter={test_name}"],
+                            capture_output=True, text=True)
+
+    assert f"[  FAILED  ] {test_name}" in result.stdout

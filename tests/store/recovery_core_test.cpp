@@ -404,6 +404,21 @@ TEST_F(RecoveryCoreTest, OverrideWaitsForAMajorityAndExpires) {
   EXPECT_FALSE(sent_status.requests_override());
 }
 
+TEST_F(RecoveryCoreTest, ForcedSeedIsNotAdoptedOnceItsMajorityIsLost) {
+  ASSERT_TRUE(core.request_override(1'000'000, time));
+  core.handle_member_stopped(LogPosition{kEpoch, 1, kOwnIndex}, time);
+  report_log("b", kOwnIndex);
+  report_log("c", kOwnIndex);
+  ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
+  ASSERT_TRUE(is_seed_forced);
+  core.handle_peer_disconnected("b", time);
+  core.handle_peer_disconnected("c", time);
+
+  core.handle_seed_ready({kHead, {"x", "y", "z"}}, time);
+
+  EXPECT_EQ(core.get_phase(), RecoveryStatus::STOPPING);
+}
+
 TEST_F(RecoveryCoreTest, IgnoresAnOverrideOfAnEpochBeforeItsLog) {
   RecoveryStatus status = build_stopped_status(kOwnIndex - 1);
   status.set_requests_override(true);

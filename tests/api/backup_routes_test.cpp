@@ -1,0 +1,64 @@
+#include "api/administration/backup_routes.h"
+
+#include <gtest/gtest.h>
+
+#include "api/administration/backup_file.h"
+#include "tests/controller/test_region.h"
+
+namespace blocknat::api {
+namespace {
+
+using controller::TestRegion;
+
+/// Restores the backup of a region with three borders.
+class RestoreRouteTest : public testing::Test, store::StoreService {
+ protected:
+  /// Returns the number of border members in the log that `control_plane` gives to the store.
+  std::size_t count_restored_members(const controller::ControlPlane& control_plane) {
+    Router router;
+    add_backup_routes(router, control_plane, *this);
+    HttpRequest request{.method = "POST", .target = "/v1/restore?confirm=true", .body = backup_};
+    request.peer = PeerIdentity{.role = Role::Admin, .name = "client"};
+    router.dispatch_request(request, [](const HttpResponse& /*response*/) {});
+    return restored_log_.value().contents.border_names.size();
+  }
+
+  TestRegion small_region;
+  TestRegion large_region{/*is_old_release=*/false, /*border_count=*/5};
+
+ private:
+  store::LogStore& get_log_store() override { std::abort(); }
+  const TlsContext& get_tls() const override { std::abort(); }
+  bool is_founding() const override { return false; }
+  void force_cold_start(std::optional<store::RestoredLog> restored_log,
+                        std::function<void(const Status&)> /*on_saved*/) override {
+    restored_log_ = std::move(restored_log);
+  }
+  void collect_metrics(MetricsWriter& /*writer*/) const override {}
+
+  std::string backup_ = encode_backup(small_region.get_leader().get_state(), 0);
+  std::optional<store::RestoredLog> restored_log_;
+};
+
+TEST_F(RestoreRouteTest, KeepsTheBorderMembersOfTheController) {
+  ASSERT_TRUE(large_region.lease_blocks(0, 1));
+  EXPECT_EQ(count_restored_members(large_region.get_leader()), 5);
+}
+
+TEST_F(RestoreRouteTest, KeepsTheBorderMembersOfABorderThatIsAheadOfTheController) {
+  ASSERT_TRUE(large_region.lease_blocks(0, 1));
+  const ClusterState& newer_state = large_region.get_leader().get_state();
+  controller::ControllerCore& controller = small_region.get_leader();
+  ASSERT_EQ(count_restored_members(controller), 3);
+  proto::BorderReport report = small_region.borders[0].report;
+  report.set_report_sequence(report.report_sequence() + 1);
+  *report.mutable_applied_revision() = to_proto(newer_state.get_revision());
+  *report.mutable_border_membership() = newer_state.get_border_membership();
+
+  controller.handle_border_report(1, small_region.borders[0].name, report, MonotonicTime{2h});
+
+  EXPECT_EQ(count_restored_members(controller), 5);
+}
+
+}  // namespace
+}  // namespace blocknat::api
