@@ -1,4 +1,4 @@
-# N120: another gateway's unannounced address stops this gateway's timeouts
+# N120: another gateway's unannounced address stopped this gateway's timeouts
 
 **Found by** an independent tester, a model. Behind loose reverse path checks, with two addresses of which the router
 had no route to one, the other's idle flows never ended and its blocks stayed leased.
@@ -6,7 +6,13 @@ had no route to one, the other's idle flows never ended and its blocks stayed le
 **Cause.** A border takes an address probe's source from the region's other addresses, and the router drops one whose
 source it cannot route.
 
-**Status.** Open; no fix was tried. Some routers drop a packet whose source equals its destination, so the destination
-cannot always be the source. A border would have to learn which sources return.
+**Fix.** At most once a second, the border tests each source that it uses with a packet to its own uplink address, and avoids a source whose test is unanswered.
+If it finds no other, it uses the probe's destination, provided that this passes its test. A router that drops every test gets the same probes as before.
 
-**Test.** `test_unannounced_address_behind_loose_reverse_path_checks`, expected to fail.
+**Rejected.** Learning from the address probes themselves: they return through any border, and a lost one does not show whether its source or its path is at fault,
+which [N131](bug-N131-partial-share-loss.md) must know. Always using the destination as the source: some routers drop such a packet.
+
+**Cost.** One test a second per border and source in use, usually at most 256. Linux answers each with an ICMP error, which the border discards. The first probes from
+a rejected source are still lost, which can delay holds once, by a quarter of their length and a few seconds.
+
+**Tests.** `test_unannounced_address_behind_loose_reverse_path_checks`, `ProbeSourceTest` and `ProbeSourceMonitorTest`.

@@ -9,6 +9,7 @@
 
 #include "apps/border/border_clock.h"
 #include "apps/border/router_socket.h"
+#include "base/hash.h"
 #include "border/forwarding/fair_drop.h"
 #include "border/forwarding/looped_probe.h"
 #include "io/device/interfaces.h"
@@ -35,6 +36,16 @@ bool is_own_routing_error(std::span<const std::uint8_t> packet) {
          icmp.code == kIcmpNetworkUnreachable;
 }
 
+/// Returns true for this machine's ICMP error about a test of a probe source, which also reaches
+/// its UDP layer.
+bool is_source_test_error(std::span<const std::uint8_t> packet, std::uint64_t token) {
+  constexpr std::size_t kQuoteOffset = sizeof(Ipv4Header) + sizeof(IcmpHeader);
+  return packet.size() == kQuoteOffset + sizeof(LoopedProbe) &&
+         view_header<Ipv4Header>(packet.data()).protocol == IpProtocol::Icmp &&
+         is_looped_probe(packet.subspan(kQuoteOffset)) &&
+         parse_looped_probe(packet.subspan(kQuoteOffset)).token == token;
+}
+
 class TunUplink final : public Uplink {
  public:
   TunUplink(std::unique_ptr<TunPort> port, std::optional<RouterSocket> router_socket,
@@ -43,6 +54,8 @@ class TunUplink final : public Uplink {
         router_socket_(std::move(router_socket)),
         bfd_responder_(services.bfd_responder),
         routing_(services.routing),
+        probe_sources_(services.probe_sources),
+        source_test_token_(services.source_test_token),
         guard_(guard) {}
 
   /// The descriptor of a deleted device would poll as ready forever.
@@ -73,6 +86,8 @@ class TunUplink final : public Uplink {
         bfd_responder_.handle_packet(packet, current_time, *this);
       } else if (is_own_routing_error(packet)) [[unlikely]] {
         forwarder.get_counters().count_drop(DropReason::SendError);
+      } else if (is_source_test_error(packet, source_test_token_)) [[unlikely]] {
+        continue;
       } else if (!router_socket_ || !is_looped_probe(packet)) {  // receive_probes has a copy.
         packets_.push_back(packet);
       }
@@ -97,10 +112,24 @@ class TunUplink final : public Uplink {
   bool lacks_router_hop() const override { return router_socket_ && !can_loop_packets(); }
 
   void loop_packet(std::span<std::uint8_t> packet) override {
-    const std::vector<RouterHop> hops = routing_.list_router_hops();
-    if (!router_socket_->send_packet(hops[loop_count_++ % hops.size()], packet)) {
+    // A probe's repetition must take the same path.
+    const auto& probe = view_header<LoopedProbe>(packet.data());
+    const std::optional<RouterHop> hop =
+        select_hop(combine_hashes(probe.ip.source.get(), probe.udp.source_port.get()));
+    if (!hop || !router_socket_->send_packet(*hop, packet)) {
       ++loop_error_count_;
     }
+  }
+
+  bool check_probe_source(Ipv4Address source, MonotonicTime current_time) override {
+    const ProbeSourceMonitor::Verdict verdict = probe_sources_.check_source(source, current_time);
+    if (const std::optional<RouterHop> hop =
+            verdict.is_test_due ? select_hop(mix_bits(source.get_value())) : std::nullopt) {
+      router_socket_->send_packet(
+          *hop, build_looped_probe(
+                    {.public_address = hop->local_address, .token = source_test_token_}, source));
+    }
+    return verdict.is_accepted;
   }
 
   int get_probe_descriptor() const override {
@@ -109,8 +138,17 @@ class TunUplink final : public Uplink {
 
   void receive_probes(Forwarder& forwarder, MonotonicTime current_time) override {
     packets_.clear();
-    std::ranges::copy_if(router_socket_->receive_packets(), std::back_inserter(packets_),
-                         is_looped_probe);
+    for (const std::span<std::uint8_t> packet : router_socket_->receive_packets()) {
+      if (!is_looped_probe(packet)) {
+        continue;
+      }
+      if (parse_looped_probe(packet).token == source_test_token_) {
+        probe_sources_.handle_answer(
+            Ipv4Address(view_header<Ipv4Header>(packet.data()).source.get()));
+      } else {
+        packets_.push_back(packet);
+      }
+    }
     forwarder.handle_uplink_packets(packets_, current_time);
   }
 
@@ -130,13 +168,19 @@ class TunUplink final : public Uplink {
   }
 
  private:
+  std::optional<RouterHop> select_hop(std::uint64_t hash) const {
+    const std::vector<RouterHop> hops = routing_.list_router_hops();
+    return hops.empty() ? std::nullopt : std::optional(hops[hash % hops.size()]);
+  }
+
   std::unique_ptr<TunPort> port_;
   /// Empty if address probes are off.
   std::optional<RouterSocket> router_socket_;
-  std::uint64_t loop_count_ = 0;
   std::uint64_t loop_error_count_ = 0;
   BfdResponder& bfd_responder_;
   const KernelRouting& routing_;
+  ProbeSourceMonitor& probe_sources_;
+  std::uint64_t source_test_token_;
   StallGuard& guard_;
   std::atomic<bool> is_deleted_ = false;
   std::vector<std::span<std::uint8_t>> packets_;

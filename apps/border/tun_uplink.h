@@ -7,6 +7,8 @@
 #include "apps/border/stall_guard.h"
 #include "apps/border/uplink.h"
 #include "border/bfd/bfd_responder.h"
+#include "border/paths/probe_source_monitor.h"
+#include "io/entropy.h"
 
 namespace blocknat::border {
 
@@ -17,6 +19,9 @@ struct TunServices {
 
   BfdResponder bfd_responder;
   KernelRouting routing;
+  ProbeSourceMonitor probe_sources;
+  /// In each test of `probe_sources`, so that an outsider cannot forge an answer.
+  std::uint64_t source_test_token = generate_nonce();
 };
 
 /// Opens one queue of the TUN device `options.tun_name`. The kernel routes between that device and

@@ -485,6 +485,8 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   PartialLossMonitor::Heartbeat heartbeat{
       .host_id = probe_.host_id,
       .addresses = addresses_.get_reachability(),
+      // restart_unrouted_probations covers the newer leases.
+      .required_revisions = leases_.list_routed_revisions(borders.get_forwarding_revision()),
       .hold_duration = PartialLossMonitor::kMaxHoldDuration,
       .border_count = borders.get_border_count(),
       .is_congested = borders.is_congested(),

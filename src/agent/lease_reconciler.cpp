@@ -95,6 +95,18 @@ void LeaseReconciler::record_unrouted_time(tunnel::LogPosition border_revision,
   }
 }
 
+std::map<Ipv4Address, tunnel::LogPosition> LeaseReconciler::list_routed_revisions(
+    tunnel::LogPosition border_revision) const {
+  std::map<Ipv4Address, tunnel::LogPosition> revisions;
+  for (const auto& [lease_id, held] : leases_) {
+    if (held.revision <= border_revision) {
+      tunnel::LogPosition& revision = revisions[Ipv4Address(held.lease.address())];
+      revision = std::max(revision, held.revision);
+    }
+  }
+  return revisions;
+}
+
 bool LeaseReconciler::collect_releases(MonotonicTime current_time) {
   if (current_time < next_collection_time_) {
     return false;

@@ -40,6 +40,10 @@ class LeaseReconciler {
   /// For that reason, it also stops the lease's UDP and ICMP holds. Call it at each heartbeat.
   void restart_unrouted_probations(tunnel::LogPosition border_revision, MonotonicTime current_time);
 
+  /// Returns the revision of each address's newest lease that is not newer than `border_revision`.
+  std::map<Ipv4Address, tunnel::LogPosition> list_routed_revisions(
+      tunnel::LogPosition border_revision) const;
+
   /// Records the leases that the translator has given up. Returns true if any must be reported.
   /// The caller then saves all leases, so a host with very many collects them less often.
   bool collect_releases(MonotonicTime current_time);

@@ -13,8 +13,16 @@ PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat
     Address& address = addresses_[public_address];
     address.hold_duration = std::min(address.hold_duration, heartbeat.hold_duration);
     if (heartbeat.is_paused) {
-      address = {.hold_duration = address.hold_duration};
+      address.tokens.clear();
+      address.sample.reset();
+      if (address.lost_path) {
+        // Routine probes may not find the path again before a hold ends.
+        address.lost_path = {.path_bits = address.lost_path->path_bits, .start_time = current_time};
+      }
     }
+    const auto required = heartbeat.required_revisions.find(public_address);
+    address.required_revision =
+        required != heartbeat.required_revisions.end() ? required->second : tunnel::LogPosition{};
   }
   if (addresses_.empty() || heartbeat.is_paused || current_time < next_heartbeat_time_) {
     return {};
@@ -25,10 +33,10 @@ PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat
   for (auto& [public_address, address] : addresses_) {
     collect_lost_probes(address, heartbeat.border_count, current_time);
     sample_count += address.sample ? 1 : 0;
-    if (address.sample && address.sample->has_fault) {
+    if (const std::optional<MonotonicTime> fault_time = find_fault_time(address)) {
       // The fault began before the first lost probe, most probably by less than a quarter hold.
-      actions.losses.emplace_back(
-          public_address, current_time - address.sample->start_time + address.hold_duration / 4);
+      actions.losses.emplace_back(public_address,
+                                  current_time - *fault_time + address.hold_duration / 4);
     }
   }
   const std::size_t routine_probe_count = take_routine_probe_count(heartbeat.border_count);
@@ -50,11 +58,50 @@ PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat
           {heartbeat.host_id, public_address, *address.tokens.insert(random_()).first});
     }
   }
+  repeat_lost_probes(heartbeat, actions.probes);
   return actions;
+}
+
+std::optional<MonotonicTime> PartialLossMonitor::find_fault_time(const Address& address) {
+  MonotonicTime time = MonotonicTime::max();
+  if (address.sample && address.sample->has_fault) {
+    time = address.sample->start_time;
+  }
+  if (address.lost_path && address.lost_path->has_fault()) {
+    time = std::min(time, address.lost_path->start_time);
+  }
+  return time != MonotonicTime::max() ? std::optional(time) : std::nullopt;
+}
+
+void PartialLossMonitor::repeat_lost_probes(const Heartbeat& heartbeat,
+                                            std::vector<tunnel::AddressProbe>& probes) {
+  const std::size_t path_count = std::ranges::count_if(
+      addresses_, [](const auto& entry) { return entry.second.lost_path.has_value(); });
+  for (auto& [public_address, address] : addresses_) {
+    if (!address.lost_path || !heartbeat.addresses.at(public_address)) {
+      continue;
+    }
+    LostPath& path = *address.lost_path;
+    const std::size_t probe_count =
+        heartbeat.is_congested || path.has_fault()
+            ? 1
+            : std::clamp<std::size_t>(kMaxRepetitionCount / path_count, 1, kMinLossCount);
+    while (path.tokens.size() < probe_count) {
+      const std::uint64_t token = (random_() & ~tunnel::AddressProbe::kPathMask) | path.path_bits;
+      path.tokens.insert(token);
+      probes.push_back({heartbeat.host_id, public_address, token});
+    }
+  }
 }
 
 void PartialLossMonitor::collect_lost_probes(Address& address, std::size_t border_count,
                                              MonotonicTime current_time) {
+  if (address.lost_path) {
+    address.lost_path->lost_count += std::exchange(address.lost_path->tokens, {}).size();
+  } else if (!address.tokens.empty()) {
+    address.lost_path = {.path_bits = *address.tokens.begin() & tunnel::AddressProbe::kPathMask,
+                         .start_time = current_time};
+  }
   const std::size_t lost_count = std::exchange(address.tokens, {}).size();
   std::optional<Sample>& sample = address.sample;
   if (!sample) {
@@ -82,7 +129,7 @@ std::size_t PartialLossMonitor::take_routine_probe_count(std::size_t border_coun
   const std::size_t max_count = std::max<std::size_t>(kMaxRoutineProbeCount / addresses_.size(), 1);
   const double count_per_heartbeat =
       static_cast<double>(kProbesPerBorderAndHold * border_count) /
-      static_cast<double>(std::max<std::int64_t>(hold_duration / 1s, 1));
+      static_cast<double>(std::max<std::int64_t>((hold_duration - kDetectionDelay) / 1s, 1));
   double count = 0;
   probe_credit_ = std::modf(probe_credit_ + count_per_heartbeat, &count);
   return std::min(static_cast<std::size_t>(count), max_count);
@@ -95,6 +142,12 @@ void PartialLossMonitor::handle_answer(Ipv4Address border_address,
     return;
   }
   Address& address = entry->second;
+  if (probe.revision != tunnel::LogPosition{} && probe.revision < address.required_revision) {
+    return;
+  }
+  if (address.lost_path && address.lost_path->tokens.contains(probe.token)) {
+    address.lost_path.reset();
+  }
   if (address.tokens.erase(probe.token) != 0 && address.sample) {
     address.sample->border_addresses.insert(border_address);
   }

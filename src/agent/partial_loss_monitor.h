@@ -17,6 +17,9 @@ namespace blocknat::agent {
 /// A lost probe starts a sample of further ones, which ends as soon as every border has returned
 /// one, so random loss delays no hold. The router may not use every border, so a sample with few
 /// losses ends too.
+///
+/// A lost probe is also repeated on its own path, which passes random loss, but not a fault that
+/// drops only some of the flows toward a border.
 class PartialLossMonitor {
  public:
   /// This many probes per border in each hold miss a fault with a probability of e^-12.
@@ -25,11 +28,14 @@ class PartialLossMonitor {
   static constexpr std::size_t kSampleSizePerBorder = 16;
   /// A sample with the fault loses fewer with a probability of at most 0.0014.
   static constexpr std::size_t kMinLossCount = 6;
-  /// The addresses share these two budgets per heartbeat, but each gets at least one probe.
+  /// The addresses share these budgets per heartbeat, but each gets at least one probe.
   static constexpr std::size_t kMaxRoutineProbeCount = 16;
   static constexpr std::size_t kMaxSampleProbeCount = 64;
+  static constexpr std::size_t kMaxRepetitionCount = 24;
   /// Applies also to a host that still has leases, but no gateway any more.
   static constexpr Duration kMaxHoldDuration = 180s;
+  /// The probes of this last part of a hold cannot show a fault before the hold ends.
+  static constexpr Duration kDetectionDelay = 3s;
   /// Earlier heartbeats are ignored, so that each probe has this long to return.
   static constexpr Duration kMinHeartbeatInterval = 750ms;
 
@@ -37,6 +43,8 @@ class PartialLossMonitor {
     HostId host_id;
     /// The addresses to watch, each with false while the router returns none of its probes.
     std::map<Ipv4Address, bool> addresses;
+    /// For each address: a border behind this revision drops the replies to one of its leases.
+    std::map<Ipv4Address, tunnel::LogPosition> required_revisions;
     /// The shortest `udp_timeout` plus `reuse_delay` of the host's gateways, up to the maximum.
     Duration hold_duration{};
     std::size_t border_count = 0;
@@ -67,16 +75,32 @@ class PartialLossMonitor {
     /// This sample or the one before it has lost kMinLossCount probes.
     bool has_fault = false;
   };
+  /// The path of a lost probe, until one of its repetitions returns.
+  struct LostPath {
+    /// See tunnel::AddressProbe::kPathMask.
+    std::uint64_t path_bits = 0;
+    MonotonicTime start_time;
+    /// Of the unanswered repetitions.
+    std::set<std::uint64_t> tokens;
+    std::size_t lost_count = 0;
+
+    bool has_fault() const { return lost_count >= kMinLossCount; }
+  };
   struct Address {
     /// Of the unanswered probes.
     std::set<std::uint64_t> tokens;
     std::optional<Sample> sample;
+    std::optional<LostPath> lost_path;
+    tunnel::LogPosition required_revision;
     /// The shortest so far: the holds of a deleted VM outlast its gateway's declaration.
     Duration hold_duration = kMaxHoldDuration;
   };
 
   static void collect_lost_probes(Address& address, std::size_t border_count,
                                   MonotonicTime current_time);
+  /// Returns when the first probe of a confirmed fault was found lost.
+  static std::optional<MonotonicTime> find_fault_time(const Address& address);
+  void repeat_lost_probes(const Heartbeat& heartbeat, std::vector<tunnel::AddressProbe>& probes);
   /// Returns how many probes are due for each address that has no sample.
   std::size_t take_routine_probe_count(std::size_t border_count);
 

@@ -106,7 +106,7 @@ void append_control(Bundler& bundler, Endpoint destination, const BorderNotice& 
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& probe) {
-  append_frame(bundler, destination, {},
+  append_frame(bundler, destination, probe.revision,
                {.kind = FrameKind::AddressProbe,
                 .host_id = probe.host_id.get_value(),
                 .identifier = probe.token,
@@ -206,7 +206,7 @@ BorderNotice Frame::get_border_notice() const {
 AddressProbe Frame::get_address_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {get_host_id(), Ipv4Address(frame.argument), frame.identifier,
-          (frame.flags & kRecentDropsFlag) != 0};
+          (frame.flags & kRecentDropsFlag) != 0, frame.get_revision()};
 }
 
 WitnessQuery Frame::get_witness_query() const {

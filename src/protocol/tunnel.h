@@ -98,12 +98,17 @@ struct BorderNotice {
 /// Tests whether replies to a public address can arrive. It travels from the agent to a border,
 /// from there to the router as a packet for `public_address`, and back through any border.
 struct AddressProbe {
+  /// These bits of `token` select the packet's source address and port, and so its path.
+  static constexpr std::uint64_t kPathMask = 0xffff;
+
   HostId host_id;
   Ipv4Address public_address;
   /// Returned unchanged. Anyone can send such a packet, so it must not be predictable.
   std::uint64_t token = 0;
   /// In an answer: the border may just have dropped other packets for `public_address`.
   bool has_recent_drops = false;
+  /// In an answer: the revision of the border's installed table, or 0 as in earlier releases.
+  LogPosition revision;
 
   bool operator==(const AddressProbe&) const = default;
 };

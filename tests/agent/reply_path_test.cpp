@@ -122,6 +122,24 @@ TEST_F(ReplyPathTest, HoldWaitsFromTheStartOfALossTowardAHealthyBorder) {
   }
 }
 
+TEST_F(ReplyPathTest, HoldWaitsWhileTheRouterLosesHalfOfTheFlowsTowardOneBorder) {
+  // Four borders have two paths each, which the bits of AddressProbe::kPathMask select.
+  committed.mutable_config()->mutable_borders()->DeleteSubrange(4, kBorderCount - 4);
+  router_next_hops.resize(8);
+  std::copy_n(router_next_hops.begin(), 4, router_next_hops.begin() + 4);
+  start_with_lease();
+  for (int round = 0; round < 10; ++round) {
+    advance_time(3s);
+    ASSERT_TRUE(send_request(1));
+    router_next_hops.front() = Endpoint{};
+    advance_time(20 * kHoldDuration);
+    ASSERT_TRUE(has_record()) << "round=" << round;
+    router_next_hops.front() = router_next_hops[4];
+    advance_time(kHoldDuration + 15s);
+    ASSERT_FALSE(has_record()) << "round=" << round;
+  }
+}
+
 TEST_F(ReplyPathTest, RandomLossOfOneProbeInThirtyDelaysNoHoldForLong) {
   const std::vector<Endpoint> next_hops = router_next_hops;
   router_next_hops.clear();

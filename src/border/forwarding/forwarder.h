@@ -29,6 +29,10 @@ class UplinkSink {
   virtual bool lacks_router_hop() const { return false; }
   /// Sends a packet for a public address to the router, although this machine has a route to it.
   virtual void loop_packet(std::span<std::uint8_t> packet) { send_packets({&packet, 1}); }
+  /// Returns false if the router is known to drop the packets from `source`. It may send a test.
+  virtual bool check_probe_source(Ipv4Address /*source*/, MonotonicTime /*current_time*/) {
+    return true;
+  }
 };
 
 /// The packet path of a border: checks leases (S5), routes replies to their hosts and answers
@@ -84,6 +88,8 @@ class Forwarder {
   void answer_egress_request(const tunnel::EgressRequest& request, Endpoint underlay);
   void send_echoes();
   void loop_address_probe(const tunnel::AddressProbe& probe);
+  /// Returns the same address for each repetition of `probe`, while the router accepts it.
+  Ipv4Address select_probe_source(const tunnel::AddressProbe& probe);
   /// Returns false unless `packet` is a looped probe of a declared host.
   bool return_address_probe(std::span<const std::uint8_t> packet);
 

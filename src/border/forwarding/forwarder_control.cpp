@@ -14,6 +14,7 @@ constexpr std::uint32_t kMinAnsweredPercent = 75;
 constexpr std::size_t kEchoBurstSize = 16;
 /// A border without replies to lose need not wake the few agents of a small region more often.
 constexpr Duration kIdleEchoInterval = 1s;
+constexpr std::size_t kMaxProbeSourceTries = 8;
 
 /// An unsolicited SYN is never answered (RFC 5382, REQ-4).
 bool is_connection_request(std::span<const std::uint8_t> packet, const ParsedPacket& parsed) {
@@ -135,15 +136,32 @@ void Forwarder::loop_address_probe(const tunnel::AddressProbe& probe) {
     counters_.count_drop(DropReason::ForbiddenDestination);
     return;
   }
-  // Some routers drop a packet whose source equals its destination.
-  const std::vector<Ipv4Address>& addresses = view_.table->addresses.get_keys();
-  std::size_t source_index = echo_random_.draw_below(addresses.size());
-  if (addresses[source_index] == probe.public_address) {
-    source_index = (source_index + 1) % addresses.size();
-  }
-  auto packet = build_looped_probe(probe, addresses[source_index]);
+  auto packet = build_looped_probe(probe, select_probe_source(probe));
   uplink_.loop_packet(packet);
   counters_.sent_address_probes.increment();
+}
+
+Ipv4Address Forwarder::select_probe_source(const tunnel::AddressProbe& probe) {
+  const std::vector<Ipv4Address>& addresses = view_.table->addresses.get_keys();
+  const std::size_t first_index =
+      probe.token / kProbePortCount % kProbeSourceCount * addresses.size() / kProbeSourceCount;
+  // Unannounced addresses are usually adjacent.
+  const std::size_t stride = (addresses.size() + kMaxProbeSourceTries - 1) / kMaxProbeSourceTries;
+  std::optional<Ipv4Address> first_source;
+  for (std::size_t offset = 0; offset < addresses.size(); offset += stride) {
+    const Ipv4Address source = addresses[(first_index + offset) % addresses.size()];
+    if (source == probe.public_address) {
+      continue;
+    }
+    if (uplink_.check_probe_source(source, current_time_)) {
+      return source;
+    }
+    first_source = first_source.value_or(source);
+  }
+  // Some routers drop a packet whose source equals its destination, and others drop every test.
+  return !first_source || uplink_.check_probe_source(probe.public_address, current_time_)
+             ? probe.public_address
+             : *first_source;
 }
 
 bool Forwarder::return_address_probe(std::span<const std::uint8_t> packet) {

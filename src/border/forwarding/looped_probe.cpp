@@ -11,7 +11,8 @@ std::array<std::uint8_t, sizeof(LoopedProbe)> build_looped_probe(const tunnel::A
   LoopedProbe::Payload payload{.token = std::bit_cast<std::array<std::uint8_t, 8>>(probe.token)};
   payload.host_id.set(probe.host_id.get_value());
   // The router's hash then spreads successive probes over the borders, as it does replies.
-  const auto source_port = static_cast<std::uint16_t>(kLoopedProbePort - 1 - probe.token % 256);
+  const auto source_port =
+      static_cast<std::uint16_t>(kLoopedProbePort - 1 - probe.token % kProbePortCount);
   std::array<std::uint8_t, sizeof(LoopedProbe)> packet{};
   build_udp_packet(packet, {source, source_port}, {probe.public_address, kLoopedProbePort},
                    {reinterpret_cast<const std::uint8_t*>(&payload), sizeof payload});

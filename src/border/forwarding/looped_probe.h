@@ -11,6 +11,10 @@ namespace blocknat::border {
 
 /// Below the leased ports. Routers do not filter it as they do the classic echo port.
 inline constexpr std::uint16_t kLoopedProbePort = 862;
+/// A token selects one of this many source ports, and one of this many source addresses.
+inline constexpr std::uint64_t kProbePortCount = 256;
+inline constexpr std::uint64_t kProbeSourceCount = 256;
+static_assert(kProbePortCount * kProbeSourceCount == tunnel::AddressProbe::kPathMask + 1);
 
 struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
   struct BLOCKNAT_WIRE_LAYOUT Payload {

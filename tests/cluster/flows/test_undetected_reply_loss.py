@@ -19,7 +19,7 @@ FAULT_DURATION = 15
 UDP_PAYLOAD_OFFSET = 28
 
 
-def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules):
+def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, payload_size=0):
     """Deletes the VM `old` while `router_rules` drop its streams, and returns how many then reach the VM `new`."""
     manifest_path = tmp_path / "region.json"
     manifest_path.write_text(json.dumps(dict(gateways=GATEWAYS, vms=VMS)))
@@ -34,7 +34,7 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules):
 
     def send_round():
         for endpoint in list(endpoints):
-            server.sendto(b"%d" % endpoint[1], endpoint)
+            server.sendto((b"%d" % endpoint[1]).ljust(payload_size), endpoint)
         # Unless the fault drops these too, the borders see no outage beyond the router.
         for port in range(1, 9):
             scanner.sendto(b"scan", (GATEWAY["addresses"][0], port))
@@ -77,10 +77,15 @@ def test_router_drops_the_replies_toward_one_border(create_cluster, tmp_path):
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
-@mark_known_bug("N131", "loss of part of one border's share counts as silence", is_race=True)
 def test_router_drops_half_of_the_flows_toward_one_border(create_cluster, tmp_path):
     # The parity of the port that varies selects the flows, like the hash of a bond with a dead member.
     match = f"oifname border0 ip daddr {GATEWAY['addresses'][0]}"
     stream_count = count_misdeliveries(create_cluster, tmp_path, 2, (
         f"{match} udp dport & 1 == 1 drop; {match} udp dport 862 udp sport & 1 == 1 drop"))
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
+
+
+@mark_known_bug("N152", "the loss of large replies alone counts as silence", is_race=True)
+def test_router_drops_only_large_packets(create_cluster, tmp_path):
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 1, "oifname border0 meta length > 1000 drop", 1200)
     assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
