@@ -9,6 +9,6 @@ over 1,000 of the streams' packets.
 **Fix.** The lease's UDP and ICMP holds wait too, from the second heartbeat at which every answering border is behind it.
 
 **Cost.** Such a block stays leased while the borders lag. A restarted agent takes all of its leases for as new as its
-own revision. One lagging border among current ones is not detected.
+own revision. For one lagging border among current ones, see [N153](bug-N153-one-lagging-border.md).
 
 **Test.** `HoldWaitsUntilABorderHasItsLease`.

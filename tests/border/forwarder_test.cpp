@@ -141,7 +141,9 @@ TEST_F(ForwarderTest, ReturnsAnAddressProbeOnlyThroughTheRouter) {
   const auto frames = take_frames(tunnel::FrameKind::AddressProbe);
   ASSERT_EQ(frames.size(), 1U);
   EXPECT_EQ(frames[0].first, get_host_underlay(kHolder));
-  EXPECT_EQ(frames[0].second.get_address_probe(), probe);
+  tunnel::AddressProbe answer = probe;
+  answer.revision = log_.get_state().get_revision().get_position();
+  EXPECT_EQ(frames[0].second.get_address_probe(), answer);
 }
 
 TEST_F(ForwarderTest, AddressProbeReportsOnlyRecentDropsOfItsAddress) {
