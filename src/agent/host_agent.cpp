@@ -131,6 +131,7 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
   if (current_time >= scheduler_.get_heartbeat_deadline()) {
     start_heartbeat(current_time);
   }
+  refusal_times_.sample_counters(translator_, current_time);
   if (const auto query = queries_.take_query(current_time)) {
     add_query_result(*query, current_time);
   }

@@ -11,6 +11,7 @@
 #include "agent/nat/heap_table_store.h"
 #include "agent/partial_loss_monitor.h"
 #include "agent/query_scheduler.h"
+#include "agent/refusal_times.h"
 #include "agent/registration.h"
 #include "agent/reply_path_monitor.h"
 #include "agent/report_scheduler.h"
@@ -114,6 +115,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const DirectEgress& get_egress() const { return egress_; }
   DirectEgress& get_egress() { return egress_; }
   const AddressMonitor& get_addresses() const { return addresses_; }
+  const RefusalTimes& get_refusal_times() const { return refusal_times_; }
   const HostCounters& get_counters() const { return counters_; }
   const SharedServices& get_services() const { return services_; }
 
@@ -165,6 +167,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   DirectEgress egress_;
   Witness witness_;
   UsageReporter usage_;
+  RefusalTimes refusal_times_;
   QueryScheduler queries_;
   std::vector<proto::AgentQueryResult> query_results_;
   bool has_stored_declaration_ = false;

@@ -70,6 +70,12 @@ std::vector<proto::VmUsage> list_vm_usage(const HostAgent& host, MonotonicTime c
   });
   for (const nat::VmStatus& vm : vms) {
     usages.push_back(to_vm_usage(vm, current_time));
+    for (const auto& [reason, time] : host.get_refusal_times().find_times(vm)) {
+      if (reason != vm.last_refusal_reason) {
+        (*usages.back().mutable_earlier_refusal_ms())[std::string(to_string(reason))] =
+            to_milliseconds(std::max(vm.last_refusal_time - time, Duration{}));
+      }
+    }
     usages.back().set_attachment_error(
         host.get_services().environment.get_device_error(vm.config.id));
   }

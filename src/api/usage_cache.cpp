@@ -36,6 +36,13 @@ bool has_recent_refusal(const proto::VmUsage& usage) {
   return !usage.refusals().empty() && usage.last_refusal_age_ms() < kRecentRefusalMs;
 }
 
+bool has_recent_refusal(const proto::VmUsage& usage, const std::string& reason) {
+  const auto entry = usage.earlier_refusal_ms().find(reason);
+  return entry != usage.earlier_refusal_ms().end()
+             ? usage.last_refusal_age_ms() + entry->second < kRecentRefusalMs
+             : reason == usage.last_refusal_reason() && has_recent_refusal(usage);
+}
+
 std::uint64_t count_refusals(const proto::VmUsage& usage) {
   std::uint64_t total = 0;
   for (const auto& [reason, count] : usage.refusals()) {

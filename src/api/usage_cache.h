@@ -11,6 +11,7 @@ namespace blocknat::api {
 
 /// Returns whether the VM had a connection refused within the last minute.
 bool has_recent_refusal(const proto::VmUsage& usage);
+bool has_recent_refusal(const proto::VmUsage& usage, const std::string& reason);
 
 std::uint64_t count_refusals(const proto::VmUsage& usage);
 

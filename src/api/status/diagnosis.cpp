@@ -57,8 +57,11 @@ std::string describe_pool_remedy(const DiagnosisInput& input) {
 }
 
 Explanation explain_empty_pool(const DiagnosisInput& input) {
-  return {fmt::format("gateway {} had no block left for this VM ({} of {} are free now)",
-                      input.gateway.name(), input.pool.free_blocks, input.pool.total_blocks),
+  const bool is_reserved =
+      input.pool.free_blocks != 0 && input.pool.free_blocks <= input.pool.reserved_blocks;
+  return {fmt::format("gateway {} had no block left for this VM ({} of {} are free now{})",
+                      input.gateway.name(), input.pool.free_blocks, input.pool.total_blocks,
+                      is_reserved ? ", all reserved for floors" : ""),
           describe_pool_remedy(input)};
 }
 
@@ -241,14 +244,13 @@ void check_refusals(const DiagnosisInput& input, Findings& findings) {
   for (const auto& [reason, count] :
        std::map<std::string, std::uint64_t>(usage.refusals().begin(), usage.refusals().end())) {
     const auto [cause, remedy] = explain_refusal(input, reason);
-    const bool is_latest = reason == usage.last_refusal_reason();
     std::string message = fmt::format("{} connection(s) were refused because {}.", count, cause);
-    if (is_latest) {
+    if (reason == usage.last_refusal_reason()) {
       message +=
           fmt::format(" The last was {}s ago, to {}.", usage.last_refusal_age_ms() / 1000,
                       format_endpoint(usage.last_refused_address(), usage.last_refused_port()));
     }
-    findings.push_back({is_latest && has_recent_refusal(usage), reason, message, remedy});
+    findings.push_back({has_recent_refusal(usage, reason), reason, message, remedy});
   }
 }
 

@@ -3,11 +3,9 @@
 import socket
 
 from dev_cluster import wait_until
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 
-@mark_known_bug("N125", "only the latest refusal's reason is an error")
 def test_each_recent_refusal_reason_is_an_error(create_cluster):
     cluster = create_cluster().start("--hosts", 1, "--borders", 1)
     gateway = cluster.get_json("get", "gateway", "shop")
@@ -25,4 +23,4 @@ def test_each_recent_refusal_reason_is_an_error(create_cluster):
     severities = wait_until(lambda: (result := send_and_get_severities("192.168.77.1", 1)).get(
         "forbidden_destination") == "error" and result)
 
-    assert_fixed(severities["vm_port_limit"] == "error", f"severities={severities}")
+    assert severities["vm_port_limit"] == "error", severities
