@@ -1,6 +1,5 @@
 // The blocks that an agent of release 0.1.0 shared among its VMs, in a pool without a free block.
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -198,43 +197,67 @@ TEST_F(SharedBlocksTest, ScanKeepsNoBlockButGivesItAProbation) {
   EXPECT_TRUE(reports.back().released_leases(0).needs_probation());
 }
 
-// An expected failure: N95 is open.
-TEST_F(SharedBlocksTest, VmsWithBlocksOnAnotherAddressUseDistinctIdentifications) {
-  constexpr std::uint16_t kSourcePort = 4000;
-  for (const std::uint32_t vm_index : {1, 2}) {
-    Snapshot::Flow& flow = *snapshot_.add_flows();
-    set_tuple(*flow.mutable_tuple(), vm_index, kFirstPort + vm_index);
-    flow.set_private_port(kSourcePort);
-    flow.set_state(Snapshot::Flow::ESTABLISHED);
-  }
-  upgrade_agent();
-  add_lease(2);
-  add_lease(3);
-  committed.mutable_leases(2)->set_vm_ids(0, kOtherVmId.get_value());
-  for (const int index : {1, 2}) {
-    committed.mutable_leases(index)->set_address(kPublicAddress.get_value() + 1);
-  }
-  commit();
-  advance_time(500ms);
+/// Both VMs keep a flow on the shared block, and get their own blocks on another address.
+class SharedIdentificationsTest : public SharedBlocksTest {
+ protected:
+  static constexpr std::uint16_t kSourcePort = 4000;
 
-  std::map<std::uint16_t, std::set<VmId>> senders;
+  SharedIdentificationsTest() {
+    for (const std::uint32_t vm_index : {1, 2}) {
+      Snapshot::Flow& flow = *snapshot_.add_flows();
+      set_tuple(*flow.mutable_tuple(), vm_index, kFirstPort + vm_index);
+      flow.set_private_port(kSourcePort);
+      flow.set_state(Snapshot::Flow::ESTABLISHED);
+    }
+    upgrade_agent();
+    add_lease(2);
+    add_lease(3);
+    committed.mutable_leases(2)->set_vm_ids(0, kOtherVmId.get_value());
+    for (const int index : {1, 2}) {
+      committed.mutable_leases(index)->set_address(kPublicAddress.get_value() + 1);
+    }
+    commit();
+    advance_time(500ms);
+  }
+
+  /// Sends a datagram without DF, and returns its header as the agent has left it.
+  Ipv4Header send_datagram(VmId vm_id, std::size_t payload_size) {
+    std::array<std::uint8_t, 4000> buffer{};
+    const std::array packets = {build_udp_packet(buffer, {kVmAddress, kSourcePort}, kServer,
+                                                 std::vector<std::uint8_t>(payload_size))};
+    auto& ip = view_header<Ipv4Header>(packets[0].data());
+    ip.fragmentation.set(0);
+    fill_ipv4_checksum(packets[0].data());
+    core->handle_device_packets(vm_id, packets, current_time);
+    return ip;
+  }
+};
+
+TEST_F(SharedIdentificationsTest, VmsUseTheirBorrowedPorts) {
+  std::map<std::uint16_t, VmId> senders;
   for (const VmId vm_id : {kVmId, kOtherVmId}) {
     for (int count = 0; count < 64; ++count) {
-      std::array<std::uint8_t, 1000> buffer{};
-      const std::array packets = {build_udp_packet(buffer, {kVmAddress, kSourcePort}, kServer,
-                                                   std::vector<std::uint8_t>(700))};
-      auto& ip = view_header<Ipv4Header>(packets[0].data());
-      ip.fragmentation.set(0);
-      fill_ipv4_checksum(packets[0].data());
-      // The agent translates the packet in place.
-      core->handle_device_packets(vm_id, packets, current_time);
+      const Ipv4Header ip = send_datagram(vm_id, 700);
       ASSERT_EQ(ip.source.get(), kPublicAddress.get_value());
-      senders[ip.identification.get()].insert(vm_id);
+      ASSERT_FALSE(ip.has_dont_fragment());
+      ASSERT_EQ(senders.try_emplace(ip.identification.get(), vm_id).first->second, vm_id);
     }
   }
-  const auto shared_count =
-      std::ranges::count_if(senders, [](const auto& entry) { return entry.second.size() > 1; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shared_count, 0), "shared_count");
+  EXPECT_EQ(senders.size(), 64U);
+}
+
+TEST_F(SharedIdentificationsTest, VmWithoutOwnPortsOnTheAddressSendsNoFragments) {
+  // A successor does not know the ranges that were closed.
+  ASSERT_TRUE(resume_process());
+  advance_time(10ms);
+  const Ipv4Header ip = send_datagram(kVmId, 700);
+  EXPECT_EQ(ip.source.get(), kPublicAddress.get_value());
+  EXPECT_TRUE(ip.has_dont_fragment());
+
+  vm_packets.clear();
+  EXPECT_EQ(send_datagram(kVmId, 3000).source.get(), kVmAddress.get_value());
+  ASSERT_EQ(vm_packets.size(), 1U);
+  EXPECT_EQ(vm_packets[0].second.at(sizeof(Ipv4Header) + 1), kIcmpFragmentationNeeded);
 }
 
 }  // namespace

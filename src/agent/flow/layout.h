@@ -254,6 +254,9 @@ struct alignas(64) VmState {
   RefusalReason flow_limit_reason;
   /// How many of the epochs before `guest_epoch` may have flows that no sweep has ended yet.
   uint8_t unswept_epoch_count;
+  /// Only the agent may choose IP identifications: some flows are on a block that release 0.1.0
+  /// shared, and not every open range is on its address. It was padding in earlier releases.
+  bool has_shared_identifications;
   int32_t max_live_count;
   /// The limit on live flows to one destination, or 0.
   int32_t max_destination_count;

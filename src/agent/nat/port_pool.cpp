@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "agent/flow/shared_memory.h"
+#include "agent/nat/vm.h"
 
 namespace blocknat::nat {
 namespace {
@@ -19,6 +20,14 @@ auto get_preference(const OwnedRange* range) {
 /// New leases come last, so that the positions of the others stay the same.
 auto get_position(const OwnedRange* range) {
   return std::pair(range->lease->is_in_probation(), range->lease->config.id);
+}
+
+bool may_have_shared_flows(const OwnedRange& range) {
+  return range.lease->is_shared() && !range.is_idle;
+}
+
+flow::PortRange to_port_range(const OwnedRange& range) {
+  return {range.lease->config.id.get_value(), range.lease->config.address.get_value(), range.ports};
 }
 
 void write_range(flow::PortRange& entry, const flow::PortRange& value) {
@@ -58,6 +67,9 @@ OwnedRange& PortPool::add_range(Lease& lease, flow::PortSpan ports) {
     }
   }
   set_ports(range, ports);
+  if (lease.is_shared()) {
+    flow::store_shared(tables_.get_state().has_shared_identifications, true);
+  }
   return range;
 }
 
@@ -111,7 +123,11 @@ void PortPool::end_probations(const OutageClock& clock) {
 
 bool PortPool::select_ranges(std::uint32_t block_count) {
   block_count = std::min<std::uint32_t>(block_count, tables_.get_current_buckets().size());
+  bool& is_flag_set = tables_.get_state().has_shared_identifications;
   if (is_selection_current_ && std::min(block_count, usable_count_) == open_count_) {
+    if (is_flag_set) {
+      flow::store_shared(is_flag_set, has_shared_identifications());
+    }
     return false;
   }
   std::vector<OwnedRange*> ranges;
@@ -139,7 +155,15 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   }
   ranges.resize(open_count_);
   std::ranges::sort(ranges, {}, get_position);
+  // The kernel program cannot use a range while it changes.
+  if (std::ranges::any_of(ranges_,
+                          [](const auto& entry) { return may_have_shared_flows(entry.second); })) {
+    flow::store_shared(is_flag_set, true);
+  }
   publish_ranges(ranges);
+  if (is_flag_set) {
+    flow::store_shared(is_flag_set, has_shared_identifications());
+  }
   inherited_leases_ = {};
   is_selection_current_ = true;
   return true;
@@ -158,9 +182,7 @@ void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges) {
   const std::span buckets = tables_.get_current_buckets();
   std::size_t index = 0;
   for (; index < open_ranges.size(); ++index) {
-    const OwnedRange& range = *open_ranges[index];
-    write_range(buckets[index].range, {range.lease->config.id.get_value(),
-                                       range.lease->config.address.get_value(), range.ports});
+    write_range(buckets[index].range, to_port_range(*open_ranges[index]));
   }
   const std::size_t old_count = state.tcp_port_count >> state.block_size_log2;
   for (; index < std::min(old_count, buckets.size()); ++index) {
@@ -169,6 +191,41 @@ void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges) {
   flow::store_shared(state.tcp_port_count, to_port_count(open_ranges.size()));
   flow::store_shared(state.datagram_port_count, datagram_port_count);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+bool PortPool::has_shared_identifications() const {
+  const std::span open_buckets = tables_.get_current_buckets().first(
+      std::min<std::size_t>(open_count_, tables_.get_current_buckets().size()));
+  return std::ranges::any_of(ranges_, [&](const auto& entry) {
+    const std::uint32_t address = entry.second.lease->config.address.get_value();
+    return may_have_shared_flows(entry.second) &&
+           (open_buckets.empty() ||
+            std::ranges::any_of(open_buckets, [&](const flow::Bucket& bucket) {
+              return bucket.range.address != address;
+            }));
+  });
+}
+
+std::optional<flow::PortRange> PortPool::find_identification_range(std::uint64_t lease_id) const {
+  const auto entry = ranges_.find(lease_id);
+  if (entry == ranges_.end()) {
+    return std::nullopt;
+  }
+  const OwnedRange& range = entry->second;
+  const Lease& lease = *range.lease;
+  if (!lease.is_shared() || range.is_borrowed) {
+    return to_port_range(range);
+  }
+  for (const auto& [other_id, other] : ranges_) {
+    if (other.is_open && other.lease->config.address == lease.config.address) {
+      return to_port_range(other);
+    }
+  }
+  const bool is_only_user = std::ranges::all_of(lease.owners, [&](const Lease::Owner& owner) {
+    const PortPool& ports = owner.vm->get_ports();
+    return &ports == this || ports.get_range(lease.config.id).is_idle;
+  });
+  return is_only_user ? std::optional(to_port_range(range)) : std::nullopt;
 }
 
 std::optional<Ipv4Address> PortPool::find_public_address() const {

@@ -87,6 +87,9 @@ class PortPool {
   bool has_closed_range() const { return ranges_.size() > open_count_; }
   /// Returns the address of the first open range, or of any other range.
   std::optional<Ipv4Address> find_public_address() const;
+  /// Returns ports on the address of the lease `lease_id` that no other VM uses as IP
+  /// identifications, if there are any.
+  std::optional<flow::PortRange> find_identification_range(std::uint64_t lease_id) const;
 
  private:
   struct InheritedRange {
@@ -96,6 +99,8 @@ class PortPool {
 
   void set_ports(OwnedRange& range, flow::PortSpan ports);
   void publish_ranges(std::span<OwnedRange* const> open_ranges);
+  /// Returns the value of VmState::has_shared_identifications.
+  bool has_shared_identifications() const;
 
   const FlowTables& tables_;
   Ranges ranges_;

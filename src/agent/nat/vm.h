@@ -136,6 +136,8 @@ class Vm final : public flow::FlowListener {
   bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_fragment(const Packet& fragment);
+  bool check_identification(const flow::Flow& flow, const Packet& packet,
+                            const ParsedPacket& parsed);
   void finish_outbound(const flow::Context& context, Packet& packet);
   void send_error(const Packet& packet, IcmpErrorFields fields);
   void refuse_packet(std::span<const std::uint8_t> packet, const ParsedPacket& parsed,

@@ -277,8 +277,11 @@ bool can_send_udp_segments(const __sk_buff& buffer, const AgentSettings& setting
 bool prepare_for_fragmentation(__sk_buff& buffer, const AgentSettings& settings,
                                const PacketState& state, const flow::VmState& vm) {
   const uint32_t count = count_identifications(buffer, state);
+  const bool is_daemon_dead = state.context.time_ns > settings.daemon_deadline_ns;
+  if (count != 0 && vm.has_shared_identifications) {
+    return is_daemon_dead && set_dont_fragment(buffer);
+  }
   if (count > 1) {
-    const bool is_daemon_dead = state.context.time_ns > settings.daemon_deadline_ns;
     // Segments with DF need no identifications. If they exceed the path's MTU, the VM retransmits
     // them one by one, without DF.
     return flow::has_identification_run(vm, count, is_daemon_dead) ||
@@ -324,7 +327,8 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
     return checksum == GuestChecksum::Unknown ? pass_to_daemon(SlowPathReason::ChecksumOffload)
                                               : drop_packet();
   }
-  if (!has_udp_segments && !prepare_for_fragmentation(buffer, settings, state, *vm)) {
+  if (has_udp_segments ? vm->has_shared_identifications
+                       : !prepare_for_fragmentation(buffer, settings, state, *vm)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
   if (context.key.protocol != IpProtocol::Tcp || (context.segment.flags & kTcpSyn) != 0) {
