@@ -1,6 +1,7 @@
 // The methods of ControllerCore that describe the cluster to peers, the API and metrics.
 
 #include "base/version.h"
+#include "controller/allocation/block_allocator.h"
 #include "controller/controller_core.h"
 #include "controller/leader/feature_rollout.h"
 #include "controller/log/hash_chain.h"
@@ -119,7 +120,10 @@ std::vector<store::BorderWitness> ControllerCore::get_border_witnesses() const {
 }
 
 PoolStatus ControllerCore::get_pool_status(GatewayId gateway_id) {
-  return agent_publisher_.get_views().get_pool(gateway_id).get_status();
+  const Pool& pool = agent_publisher_.get_views().get_pool(gateway_id);
+  PoolStatus status = pool.get_status();
+  status.floor_ports_per_vm = compute_floor_in_force(get_state(), pool);
+  return status;
 }
 
 proto::PeerStatus ControllerCore::make_peer_status() const {

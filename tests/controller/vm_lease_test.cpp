@@ -242,6 +242,59 @@ TEST_F(VmLeaseTest, MoreVmsThanBlocksGetOneSliceEachAlsoAfterAReboot) {
   }
 }
 
+class FullSlicedPoolTest : public VmLeaseTest {
+ protected:
+  /// 248 VMs have eighths of 31 blocks. Their raised floors need 62, and another host has the last.
+  FullSlicedPoolTest() {
+    use_small_pool();
+    gateway_ = manifest.gateways(manifest.gateways_size() - 1);
+    set_floor(128);
+    add_vms(247);
+    request_blocks();
+    proto::ApplyRequest request;
+    (*request.add_vms() = manifest.vms(1)).set_gateway("small");
+    EXPECT_TRUE(apply_request(request).has_value());
+    set_floor(256);
+  }
+
+  void set_floor(std::uint32_t port_count) {
+    proto::ApplyRequest request;
+    (*request.add_gateways() = gateway_).set_min_ports_per_vm(port_count);
+    EXPECT_TRUE(apply_request(request).has_value());
+    run_for(100ms);
+  }
+
+  std::uint32_t get_floor_in_force() {
+    return get_leader().get_pool_status(GatewayId(get_vms()[0].gateway_uid())).floor_ports_per_vm;
+  }
+
+ private:
+  proto::Gateway gateway_;
+};
+
+TEST_F(FullSlicedPoolTest, RaisedFloorGivesEachVmASecondSlice) {
+  for (int round = 0; round < 2; ++round) {
+    request_blocks(std::vector<std::uint32_t>(248, 3));
+    follow_recalls();
+    EXPECT_EQ(agents[0].get_lease_count(), 62);
+    for (int vm_index = 0; vm_index < 248; ++vm_index) {
+      ASSERT_EQ(list_active_leases(vm_index).size(), 2);
+    }
+  }
+  EXPECT_EQ(get_floor_in_force(), 256);
+}
+
+TEST_F(FullSlicedPoolTest, FloorInForceIsZeroWhileAVmCanGetNoSlice) {
+  request_blocks(std::vector<std::uint32_t>(248, 2));
+  proto::ApplyRequest request;
+  proto::ResourceReference& deletion = *request.add_deletions();
+  deletion.set_kind(proto::RESOURCE_KIND_VM);
+  deletion.set_name("added-1");
+  ASSERT_TRUE(apply_request(request).has_value());
+  add_vms(1);
+  EXPECT_EQ(get_floor_in_force(), 0);
+}
+
 TEST_F(VmLeaseTest, VmsAddedOneAtATimeFillTheSlices) {
   use_small_pool();
   add_vms(239);

@@ -76,6 +76,13 @@ void append_floor_warning(const ProjectedGateway& projected, json::array& warnin
                     gateway.name(), gateway.min_ports_per_vm(),
                     std::reduce(vm_counts.begin(), vm_counts.end()), floor_ports));
   }
+  if (plan.slice_count > 1 && plan.block_count == controller::count_declared_blocks(gateway)) {
+    warnings.emplace_back(
+        fmt::format("gateway {}: slices fill all {} blocks, so a VM that joins a host, or replaces "
+                    "another, may "
+                    "get no port until an address is added",
+                    gateway.name(), plan.block_count));
+  }
 }
 
 void append_address_warnings(const LeaseMap& leases, const proto::Gateway& gateway,

@@ -50,6 +50,10 @@ BlockAllocator::BlockAllocator(const ClusterState& state, const Pool& pool, Host
       (!vm_id.is_valid() || has_feature(state.get_enabled_features(), Feature::VmLeases))) {
     context_ = pool.find_context(host_id, vm_id);
   }
+  if (context_ && context_->slice_count != 0 && pool.get_vms().at(vm_id).slice_count > 1) {
+    context_->slice_count =
+        std::max<std::size_t>(list_current_slices(state, host_id, vm_id).size(), 1);
+  }
 }
 
 bool BlockAllocator::can_grant_toward(const proto::BlockDemand& demand) const {
@@ -57,13 +61,13 @@ bool BlockAllocator::can_grant_toward(const proto::BlockDemand& demand) const {
     return false;
   }
   return (needs_slice() ? can_grant_slice() : should_grant_block(*context_, demand)) ||
-         !list_reissuable_blocks().empty();
+         !list_reissuable_blocks().empty() || find_further_slice_owners();
 }
 
 bool BlockAllocator::can_grant_required_block() const {
   return context_ &&
          ((needs_slice() ? can_grant_slice() : controller::can_grant_required_block(*context_)) ||
-          !list_reissuable_blocks().empty());
+          !list_reissuable_blocks().empty() || find_further_slice_owners());
 }
 
 std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
@@ -73,7 +77,9 @@ std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
 proto::BlockDemand BlockAllocator::limit_demand(proto::BlockDemand demand) const {
   if (const auto limit = context_ ? find_fair_limit(*context_) : std::nullopt) {
     // A revoked floor can be replaced, and a VM without a lease gets a slice.
-    const std::uint32_t max_count = std::max({*limit, context_->share.floor_blocks, 1U});
+    const std::uint32_t max_count =
+        std::max({*limit, context_->share.floor_blocks,
+                  find_further_slice_owners() ? context_->count_leases() + 1 : 1U});
     demand.set_desired_blocks(std::min(demand.desired_blocks(), max_count));
     demand.set_required_blocks(std::min(demand.required_blocks(), max_count));
   }
@@ -98,6 +104,9 @@ proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::u
     append_owners(select_slice_owners(state_, pool_, GatewayId(demand.gateway_id()), vm_id_),
                   *grant.mutable_vm_ids());
     select_free_blocks({}, /*block_count=*/1, /*max_count=*/1, random, grant);
+  } else if (const auto owners = find_further_slice_owners()) {
+    append_owners(*owners, *grant.mutable_vm_ids());
+    select_free_blocks({}, /*block_count=*/1, /*max_count=*/1, random, grant);
   } else {
     if (vm_id_.is_valid()) {
       grant.add_vm_ids(vm_id_.get_value());
@@ -119,6 +128,35 @@ bool BlockAllocator::can_grant_slice() const {
   return status.free_blocks != 0 &&
          (pool_.get_hosts().at(host_id_).blocks.get_reserved_blocks() != 0 ||
           compute_light_excess(status) != 0);
+}
+
+std::uint32_t BlockAllocator::count_leased_ports() const {
+  std::uint32_t port_count = context_->share.leased_blocks * pool_.get_block_size();
+  for (const SlicedLease& lease : list_current_slices(state_, host_id_, vm_id_)) {
+    port_count += pool_.get_block_size() / lease.owners.size();
+  }
+  return port_count;
+}
+
+std::optional<LeaseOwners> BlockAllocator::find_further_slice_owners() const {
+  const PoolStatus& status = pool_.get_status();
+  if (context_->slice_count == 0 || status.free_blocks == 0 ||
+      pool_.get_hosts().at(host_id_).blocks.get_reserved_blocks() == 0 ||
+      controller::can_grant_required_block(*context_) ||
+      count_leased_ports() >= status.floor_ports_per_vm) {
+    return std::nullopt;
+  }
+  // Vacant slices would take the block that the host needs for its next VM.
+  const std::vector<SlicedLease> slices = list_current_slices(state_, host_id_, vm_id_);
+  return !slices.empty() && slices.front().current_owners == slices.front().owners
+             ? std::optional(slices.front().owners)
+             : std::nullopt;
+}
+
+std::uint32_t BlockAllocator::compute_attainable_floor() const {
+  const std::uint32_t floor_ports = pool_.get_status().floor_ports_per_vm;
+  return !context_ || can_grant_required_block() ? floor_ports
+                                                 : std::min(floor_ports, count_leased_ports());
 }
 
 bool BlockAllocator::is_own_block(const HostBlock& block) const {
@@ -205,6 +243,24 @@ void BlockAllocator::select_free_blocks(const proto::BlockDemand& demand, std::u
     selector.add_probation_blocks(block_count, grant);
     selector.add_ready_blocks(block_count, grant);
   }
+}
+
+std::uint32_t compute_floor_in_force(const ClusterState& state, const Pool& pool) {
+  const PoolStatus& status = pool.get_status();
+  std::uint32_t floor_ports = status.floor_ports_per_vm;
+  // Revoked blocks return by themselves.
+  if (status.free_blocks > status.reserved_blocks || status.revoked_blocks != 0 ||
+      status.is_oversubscribed || !state.get_leases().has_slices()) {
+    return floor_ports;
+  }
+  for (const auto& [vm_id, vm] : pool.get_vms()) {
+    if (vm.is_declared &&
+        (vm.slice_count != 0 || pool.get_hosts().at(vm.host_id).slice_count > 1)) {
+      floor_ports = std::min(
+          floor_ports, BlockAllocator(state, pool, vm.host_id, vm_id).compute_attainable_floor());
+    }
+  }
+  return floor_ports;
 }
 
 bool has_only_probation_blocks(const LeaseMap& leases, const Pool& pool) {

@@ -26,8 +26,14 @@ class BlockAllocator {
   /// has no others, so a further call may select more.
   proto::Grant plan_grant(const proto::BlockDemand& demand, std::uint32_t max_count,
                           Random& random) const;
+  /// Returns the pool's floor, or the VM's ports if they are fewer and it can get no more.
+  std::uint32_t compute_attainable_floor() const;
 
  private:
+  std::uint32_t count_leased_ports() const;
+  /// Returns the owners of the VM's slice if that is below the floor, the VM can get no block of
+  /// its own, and its host has a reserved one.
+  std::optional<LeaseOwners> find_further_slice_owners() const;
   /// Returns whether the VM's first lease is missing, and must be a slice.
   bool needs_slice() const;
   bool can_grant_slice() const;
@@ -51,5 +57,8 @@ class BlockAllocator {
 
 /// Returns true if `pool` has free blocks, and all of them need probation (S11).
 bool has_only_probation_blocks(const LeaseMap& leases, const Pool& pool);
+
+/// Returns the pool's planned floor, or the fewest ports of a VM that slices keep below it.
+std::uint32_t compute_floor_in_force(const ClusterState& state, const Pool& pool);
 
 }  // namespace blocknat::controller

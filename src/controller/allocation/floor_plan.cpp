@@ -55,6 +55,7 @@ FloorPlan plan_floors(const proto::Gateway& gateway, std::span<const std::uint32
     plan.leases_per_vm = 0;
   }
   plan.ports_per_vm = std::min(declared_ports, plan.leases_per_vm * block_size / plan.slice_count);
+  plan.block_count = count_sliced_blocks(vm_counts, plan.slice_count) * plan.leases_per_vm;
   return plan;
 }
 

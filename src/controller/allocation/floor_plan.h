@@ -16,6 +16,8 @@ struct FloorPlan {
   std::uint32_t slice_count = 1;
   /// The blocks do not suffice for one slice per VM, so nothing is reserved.
   bool is_oversubscribed = false;
+  /// The blocks that the floors reserve.
+  std::uint64_t block_count = 0;
 };
 
 /// Returns the blocks of the gateway's declared addresses that are not draining.

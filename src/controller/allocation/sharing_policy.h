@@ -51,7 +51,7 @@ struct SharingContext {
   PoolStatus pool;
   Share share;
   std::optional<std::uint32_t> fair_excess;
-  /// 1 for a VM that has a slice, which its demands and limits count like a block.
+  /// A VM's active slices, each of which its demands and limits count like a block.
   std::uint32_t slice_count = 0;
 
   std::uint32_t count_leases() const { return share.leased_blocks + slice_count; }

@@ -33,14 +33,28 @@ std::vector<SlicedLease> list_sliced_leases(const ClusterState& state, HostId ho
       const std::vector<VmId> vm_ids = list_host_vms(state.get_resources(), host_id);
       remaining_vm_ids.insert(vm_ids.begin(), vm_ids.end());
     }
+    const auto newer_lease = std::ranges::find(sliced_leases, owners, &SlicedLease::owners);
+    const LeaseOwners current_owners =
+        newer_lease != sliced_leases.end() ? newer_lease->current_owners : LeaseOwners();
     sliced_leases.push_back({.lease_id = block->lease_id,
-                             .gateway_id = leases.find_address(block->key.address)->gateway_id});
+                             .gateway_id = leases.find_address(block->key.address)->gateway_id,
+                             .owners = owners,
+                             .current_owners = current_owners});
     for (const VmId vm_id : owners) {
       if (remaining_vm_ids.erase(vm_id) != 0) {
         sliced_leases.back().current_owners.push_back(vm_id);
       }
     }
   }
+  return sliced_leases;
+}
+
+std::vector<SlicedLease> list_current_slices(const ClusterState& state, HostId host_id,
+                                             VmId vm_id) {
+  std::vector<SlicedLease> sliced_leases = list_sliced_leases(state, host_id);
+  std::erase_if(sliced_leases, [&](const SlicedLease& lease) {
+    return std::ranges::count(lease.current_owners, vm_id) == 0;
+  });
   return sliced_leases;
 }
 
@@ -64,6 +78,7 @@ LeaseOwners select_slice_owners(const ClusterState& state, const Pool& pool, Gat
     }
   }
   std::ranges::sort(groups);
+  groups.erase(std::unique(groups.begin(), groups.end()), groups.end());
   const std::size_t slice_count = pool.get_hosts().at(host_id).slice_count;
   LeaseOwners owners{vm_id};
   for (const auto& [priority, group] : groups) {

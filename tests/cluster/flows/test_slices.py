@@ -50,7 +50,6 @@ def assert_opens_connections(cluster, vm_name, expected_count):
     assert_fixed(len(pairs) == expected_count, f"{vm_name} opened {len(pairs)} of {expected_count} connections")
 
 
-@mark_known_bug("H05", "slices are not cut again for a raised floor")
 def test_raised_floor_applies_to_a_vm_with_a_slice(sliced_cluster):
     fill_pool(sliced_cluster, 128, declare_vms([f"vm-{index}" for index in range(8)], "shop"))
 
