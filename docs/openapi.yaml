@@ -826,6 +826,7 @@ components:
         format_version: {const: 1}
         identities: {type: array, items: {$ref: '#/components/schemas/Identity'}}
         time_unix_ms: {type: integer}
+        confirmed_time_unix_ms: {type: integer, description: Zero unless a majority of the controllers' clocks gives one.}
         certificate_validity_ms: {type: integer, description: Zero if the controller issues none.}
         trusted_authorities: {type: string, description: Empty until the first rotation.}
         issuer_retiring: {type: boolean, description: The caller must renew its certificate.}

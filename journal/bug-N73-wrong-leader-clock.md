@@ -9,7 +9,7 @@ holder, with `complete: true`.
 away from its own, it uses the median for the log and for drain deadlines (N21), and logs a warning. Recording each follower's own time as well was rejected:
 a follower cannot tell a late entry from a wrong clock, and the wrong controller's history would have filled the others' gaps.
 
-**Cost and limits.** One HTTPS request per peer every 10 s. One of two clocks cannot be outvoted: a lone controller, or one that has heard only one peer since its start, trusts its own.
+**Cost and limits.** One HTTPS request per peer every 10 s. N137 covers the cases without a majority of clocks.
 
 **Tests.** `MajorityClockTest`, `test_leader_with_a_wrong_clock_uses_the_median_of_the_controllers`. The tester's script passes with a clock ahead and one behind.
 A first version of the process test restarted leaders until the wrong clock led, and failed once in ten runs, because etcd's election decides that.

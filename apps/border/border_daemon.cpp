@@ -97,6 +97,7 @@ void BorderDaemon::send_report(const proto::BorderReport& report) {
     *health.mutable_routing() = *routing;
   }
   proto::BorderReport completed = report;
+  completed.set_time_unix_ms(get_unix_milliseconds());
   completed.set_health(health.SerializeAsString());
   if (fast_path_ && report.caught_up()) {
     completed.set_caught_up(!fast_path_->has_predecessor());

@@ -40,7 +40,7 @@ Result<Administration> start_administration(EventLoop& loop, const TlsContext& t
   services.identity_service = std::make_unique<api::IdentityService>(
       loop, router,
       api::IdentityService::Options{credentials, controllers, validity, services.authorities.get(),
-                                    inventory});
+                                    inventory, &daemon.get_clock()});
   services.revocation_gate = std::make_unique<api::RevocationGate>(
       loop, router, daemon.get_core(), credentials, controllers, daemon.get_store().is_founding());
   api::add_backup_routes(router, daemon.get_core(), daemon.get_store());

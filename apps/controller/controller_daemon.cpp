@@ -141,6 +141,7 @@ void ControllerDaemon::handle_message(Session& session, std::string_view bytes) 
 bool ControllerDaemon::deliver_message(const Session& session, std::string_view bytes) {
   const PeerIdentity& peer = session.get_peer();
   if (peer.role == Role::Border && parse_message(bytes, border_report_)) {
+    clock_.record_border_time(peer.name, border_report_.time_unix_ms());
     core_->handle_border_report(session.get_id(), peer.name, border_report_, get_monotonic_time());
   } else if (proto::PeerMessage message;
              peer.role == Role::Controller && parse_message(bytes, message)) {
@@ -203,7 +204,7 @@ void ControllerDaemon::handle_deadline_change() {
 }
 
 void ControllerDaemon::run_core() {
-  core_->handle_timeout(get_monotonic_time(), clock_.get_unix_milliseconds());
+  core_->handle_timeout(get_monotonic_time(), clock_.get_wall_time());
   agent_server_->flush_updates();
   handle_deadline_change();
 }

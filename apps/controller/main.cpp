@@ -24,9 +24,11 @@ Status run_controller(const ControllerDaemonOptions& options) {
   const history::HistoryOptions history_options{
       .directory = options.daemon.data_directory / "history",
       .max_total_bytes = options.history_bytes};
-  BLOCKNAT_ASSIGN_OR_RETURN(api_server,
-                            api::ApiServer::create(loop, tls, {daemon->get_address(), kApiPort},
-                                                   history_options, daemon->get_core()));
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      api_server,
+      api::ApiServer::create(
+          loop, tls, {daemon->get_address(), kApiPort}, history_options, daemon->get_core(),
+          std::bind_front(&api::MajorityClock::get_wall_time, &daemon->get_clock())));
   const auto administration =
       start_administration(loop, tls, options, *daemon, api_server->get_router());
   BLOCKNAT_RETURN_IF_ERROR(administration);

@@ -64,7 +64,7 @@ void ControllerNode::handle_timeout() {
   }
   const Duration wall_time =
       get_world().scheduler.get_time() + get_world().wall_clock_offsets.at(get_index());
-  core_->handle_timeout(get_time(), kStartUnixMilliseconds + to_milliseconds(wall_time));
+  core_->handle_timeout(get_time(), {kStartUnixMilliseconds + to_milliseconds(wall_time)});
 }
 
 void ControllerNode::send_agent_update(controller::SessionId session_id,

@@ -3,6 +3,7 @@
 #include "api/request.h"
 #include "api/usage_cache.h"
 #include "api/vm_departures.h"
+#include "base/wall_time.h"
 #include "config/config_node.h"
 #include "controller/interface/control_plane.h"
 #include "io/worker_thread.h"
@@ -15,6 +16,7 @@ namespace blocknat::api {
 struct ApiContext {
   EventLoop& loop;
   controller::ControlPlane& control_plane;
+  std::function<WallTime()> get_wall_time;
   UsageCache usage_cache{control_plane};
   VmDepartures vm_departures{control_plane};
   /// Decodes and plans large manifests.

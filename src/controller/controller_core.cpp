@@ -31,7 +31,7 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
   log_.add_observer(checkpointer_);
 }
 
-void ControllerCore::handle_timeout(MonotonicTime current_time, std::int64_t time_unix_ms) {
+void ControllerCore::handle_timeout(MonotonicTime current_time, WallTime wall_time) {
   advance_time(current_time);
   has_new_input_ = false;
   if (current_time >= tick_time_) {
@@ -43,7 +43,7 @@ void ControllerCore::handle_timeout(MonotonicTime current_time, std::int64_t tim
   update_borders();
   route_commands();
   if (leader_) {
-    leader_->append_next_entry(time_unix_ms, current_time);
+    leader_->append_next_entry(wall_time, current_time);
   }
   queries_.process_queries(current_time);
   flush_peer_messages();

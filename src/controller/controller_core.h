@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "base/wall_time.h"
 #include "controller/command_tracker.h"
 #include "controller/interface/control_plane.h"
 #include "controller/interface/controller_options.h"
@@ -59,8 +60,8 @@ class ControllerCore : public ControlPlane {
 
   void handle_fence_result(std::uint64_t fence_id, bool is_success, MonotonicTime current_time);
 
-  /// `time_unix_ms` is the wall clock, for lease history and address drain deadlines only.
-  void handle_timeout(MonotonicTime current_time, std::int64_t time_unix_ms);
+  /// `wall_time` is for lease history and address drain deadlines only.
+  void handle_timeout(MonotonicTime current_time, WallTime wall_time);
   MonotonicTime get_next_deadline() const;
 
   bool is_leader() const { return leader_ && leader_->is_established(); }

@@ -17,6 +17,8 @@ constexpr std::size_t kMaxQueuedBytes = 64 << 20;
 std::string encode_record(const proto::LogEntry& entry, const StateChanges& changes) {
   proto::HistoryRecord record;
   record.set_time_unix_ms(entry.time_unix_ms());
+  record.set_time_uncertainty_ms(entry.time_uncertainty_ms());
+  record.set_is_time_uncompared(entry.is_time_uncompared());
   for (const proto::LogRecord& log_record : entry.records()) {
     if (log_record.has_resource_changes()) {
       *record.add_resource_changes() = log_record.resource_changes();
@@ -63,11 +65,14 @@ void HistoryRecorder::record_entry(const DecodedEntry& entry, const StateChanges
   if (last_revision_ && !last_revision_->is_before(entry.revision)) {
     return;
   }
+  // A segment that started too early would hide the end of its predecessor.
+  const std::int64_t latest_unix_ms =
+      entry.entry.time_unix_ms() + entry.entry.time_uncertainty_ms();
   // A forced epoch may succeed an old entry, after which a lost history went on. The new segment
   // leaves that interval as a gap.
   if (!last_revision_ || !entry.is_successor_of(*last_revision_) ||
       std::ranges::any_of(entry.entry.records(), &proto::LogRecord::has_revoke_all)) {
-    start_segment(state, entry.entry.time_unix_ms());
+    start_segment(state, latest_unix_ms);
     return;
   }
   if (queued_bytes_ > kMaxQueuedBytes) {
@@ -83,13 +88,19 @@ void HistoryRecorder::record_entry(const DecodedEntry& entry, const StateChanges
   segment_record_bytes_ += buffer_.size() - previous_size;
   last_revision_ = entry.revision;
   if (changes.reloaded || segment_record_bytes_ >= options_.max_record_bytes) {
-    start_segment(state, entry.entry.time_unix_ms());
+    start_segment(state, latest_unix_ms);
   }
 }
 
-void HistoryRecorder::flush_state(const ClusterState& state, std::function<void(bool)> callback) {
+void HistoryRecorder::flush_state(const ClusterState& state, WallTime wall_time,
+                                  std::function<void(bool)> callback) {
   if (!last_revision_ || last_revision_->is_before(state.get_revision())) {
-    start_segment(state, get_unix_milliseconds());
+    if (!wall_time.is_compared) {
+      flush_buffer();
+      worker_.submit_job([] { return false; }, std::move(callback));
+      return;
+    }
+    start_segment(state, wall_time.get_latest_unix_ms());
   }
   flush_buffer();
   // Results arrive in order, so every earlier write has been handled before this one.

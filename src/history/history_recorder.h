@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/wall_time.h"
 #include "history/history_writer.h"
 #include "io/worker_thread.h"
 #include "state/cluster_state.h"
@@ -21,7 +22,9 @@ class HistoryRecorder {
                     const ClusterState& state);
 
   /// Writes everything up to `state`, then tells `callback` whether the files reach that far.
-  void flush_state(const ClusterState& state, std::function<void(bool is_current)> callback);
+  /// `wall_time` dates a new segment, if one is needed.
+  void flush_state(const ClusterState& state, WallTime wall_time,
+                   std::function<void(bool is_current)> callback);
 
   const std::filesystem::path& get_directory() const { return options_.directory; }
   HistoryUsage get_usage() const { return writer_.get_usage(); }

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
+#include "base/wall_time.h"
 #include "history/former_vms.h"
 #include "history/port_tracker.h"
 #include "history/segment.h"
@@ -24,6 +27,48 @@ void add_gap(const LookupQuery& query, const Gap& gap, LookupResult& result) {
     result.gaps.push_back(gap);
   }
 }
+
+/// Reports the periods in which the records with an uncertain time may have been written.
+class UncertainTimeTracker {
+ public:
+  UncertainTimeTracker(const LookupQuery& query, LookupResult& result)
+      : query_(query), result_(result) {}
+
+  void add_record(const proto::HistoryRecord& record) {
+    const WallTime time{record.time_unix_ms(), record.time_uncertainty_ms()};
+    if (record.is_time_uncompared()) {
+      uncompared_unix_ms_ = std::min(uncompared_unix_ms_, time.unix_ms);
+      return;
+    }
+    // The first comparison of a clock also applies to the records before it.
+    const std::int64_t first_unix_ms =
+        std::min(std::exchange(uncompared_unix_ms_, INT64_MAX), time.unix_ms);
+    if (time.uncertainty_ms == 0) {
+      flush_gap(time.unix_ms);
+      certain_unix_ms_ = time.unix_ms;
+    } else {
+      earliest_unix_ms_ = std::min(earliest_unix_ms_, first_unix_ms - time.uncertainty_ms);
+      latest_unix_ms_ = std::max(latest_unix_ms_, time.get_latest_unix_ms());
+    }
+  }
+
+  /// The records so far were written before `end_unix_ms`.
+  void flush_gap(std::int64_t end_unix_ms) {
+    add_gap(query_,
+            {std::max(std::exchange(earliest_unix_ms_, INT64_MAX), certain_unix_ms_),
+             std::min(std::exchange(latest_unix_ms_, INT64_MIN), end_unix_ms)},
+            result_);
+  }
+
+ private:
+  const LookupQuery& query_;
+  LookupResult& result_;
+  /// The time of the last record without uncertainty, and the bounds of the later records.
+  std::int64_t certain_unix_ms_ = INT64_MIN;
+  std::int64_t earliest_unix_ms_ = INT64_MAX;
+  std::int64_t latest_unix_ms_ = INT64_MIN;
+  std::int64_t uncompared_unix_ms_ = INT64_MAX;
+};
 
 void add_match(const ResourceSet& resources, const PortLease& lease, std::uint16_t port,
                LeaseMatches& matches) {
@@ -59,12 +104,14 @@ Status replay_segment(const SegmentFile& file, std::optional<std::int64_t> next_
       add_match(tracker.get_resources(), *tracker.get_lease(), query.endpoint.port, result.leases);
     }
   };
+  UncertainTimeTracker uncertain_times(query, result);
   for (proto::HistoryRecord record;
        reader.advance_frame() && parse_payload(reader.get_frame(), record);) {
     if (record.time_unix_ms() + kMaxClockRegressionMs < state_unix_ms) {
       // One of the two clocks was wrong, so times in between identify no state.
       add_gap(query, {record.time_unix_ms(), state_unix_ms}, result);
     }
+    uncertain_times.add_record(record);
     match_state_until(record.time_unix_ms());
     const bool was_holder_unknown = tracker.is_holder_unknown();
     tracker.apply_record(record);
@@ -73,6 +120,7 @@ Status replay_segment(const SegmentFile& file, std::optional<std::int64_t> next_
     }
     state_unix_ms = record.time_unix_ms();
   }
+  uncertain_times.flush_gap(INT64_MAX);
   if (tracker.is_holder_unknown()) {
     add_gap(query, {file.start_unix_ms, next_start_unix_ms}, result);
   } else if (!next_start_unix_ms && query.is_history_current && reader.get_offset() >= file.size) {

@@ -17,6 +17,8 @@ struct IdentityList {
   std::vector<IdentityRecord> identities;
   /// The controller's wall clock.
   std::int64_t time_unix_ms = 0;
+  /// The time by a majority of the controllers' clocks, or 0 if the controller cannot tell.
+  std::int64_t confirmed_time_unix_ms = 0;
   /// The validity of a new certificate, or 0 if the controller issues none.
   std::int64_t certificate_validity_ms = 0;
   /// The CA certificates that the reader must trust. Empty until the first rotation.
@@ -32,8 +34,8 @@ struct IdentityList {
   }
 };
 BOOST_DESCRIBE_STRUCT(IdentityList, (),
-                      (format_version, identities, time_unix_ms, certificate_validity_ms,
-                       trusted_authorities, issuer_retiring))
+                      (format_version, identities, time_unix_ms, confirmed_time_unix_ms,
+                       certificate_validity_ms, trusted_authorities, issuer_retiring))
 
 inline Result<IdentityList> parse_identity_list(std::string_view text) {
   BLOCKNAT_ASSIGN_OR_RETURN(list, deserialize_json<IdentityList>(text));

@@ -22,5 +22,36 @@ TEST(MajorityClockTest, OutvotedClockIsReplacedByTheMedian) {
   EXPECT_EQ(select_majority_time(kTime + kHour, {kTime + kHour, kTime, kTime, kTime}), kTime);
 }
 
+TEST(MajorityClockTest, PeerWithAConfirmedTimeOutvotesTheOwnClock) {
+  EXPECT_EQ(find_confirmed_time({kTime, 3, {kTime + kHour, kTime}}), kTime);
+  const ClockReadings readings{kTime + kHour, 3, {kTime}, kTime};
+  EXPECT_EQ(find_confirmed_time(readings), std::nullopt);
+  EXPECT_EQ(select_wall_time(readings).unix_ms, kTime);
+  EXPECT_EQ(select_wall_time(readings).uncertainty_ms, 0);
+}
+
+TEST(MajorityClockTest, UncertaintyCoversAClockThatIsNotOutvoted) {
+  for (const ClockReadings& readings :
+       {ClockReadings{kTime + kHour, 3, {kTime}},
+        ClockReadings{kTime - kHour, 5, {kTime - kHour, kTime}},
+        ClockReadings{.own_unix_ms = kTime + kHour, .border_unix_ms = {kTime}}}) {
+    const WallTime time = select_wall_time(readings);
+    EXPECT_LE(time.get_earliest_unix_ms(), kTime);
+    EXPECT_GE(time.get_latest_unix_ms(), kTime);
+  }
+}
+
+TEST(MajorityClockTest, AgreeingClocksHaveNoUncertainty) {
+  for (const ClockReadings& readings :
+       {ClockReadings{kTime, 3, {kTime + 2000}},
+        ClockReadings{kTime, 3, {kTime + kHour, kTime - kHour}},
+        ClockReadings{.own_unix_ms = kTime, .border_unix_ms = {kTime - 9000, kTime - kHour}}}) {
+    const WallTime time = select_wall_time(readings);
+    EXPECT_EQ(time.uncertainty_ms, 0);
+    EXPECT_TRUE(time.has_reached(kTime));
+  }
+  EXPECT_FALSE(select_wall_time({kTime}).has_reached(0));
+}
+
 }  // namespace
 }  // namespace blocknat::api

@@ -67,7 +67,7 @@ TEST_F(BorderOutageTest, TimerThatPrecedesEveryInputDetectsTheStallToo) {
   set_controller_paused(2, true);
   set_borders_connected(false);
   run_for(18s);
-  get_controller(2).handle_timeout(get_controller(0).get_next_deadline() - 500ms, 0);
+  get_controller(2).handle_timeout(get_controller(0).get_next_deadline() - 500ms, {});
   set_controller_paused(2, false);
   run_for(1s);
   EXPECT_FALSE(reports_outage(2));

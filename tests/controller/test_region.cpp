@@ -105,7 +105,9 @@ class TestRegion::Node : public ControllerOutput, public store::LogStore {
     for (const auto& input : std::exchange(inputs_, {})) {
       input();
     }
-    core.handle_timeout(get_time(), to_milliseconds(get_time().time_since_epoch()));
+    WallTime wall_time = region_.wall_clock_error;
+    wall_time.unix_ms += to_milliseconds(get_time().time_since_epoch());
+    core.handle_timeout(get_time(), wall_time);
   }
 
   bool reaches_border(const TestBorder& border) const {

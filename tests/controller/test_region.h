@@ -112,6 +112,8 @@ class TestRegion {
   std::vector<std::uint32_t> border_heard_hosts;
   /// The controllers whose messages to their peers stay in flight while they are in this set.
   std::set<std::string> delayed_senders;
+  /// The controllers' WallTime, with `unix_ms` relative to the right time.
+  WallTime wall_clock_error;
   /// The controllers whose incoming peer messages are lost.
   std::set<std::string> disconnected_receivers;
   /// The controllers whose store reads fail, and whose local head stays as it is.

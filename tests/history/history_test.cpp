@@ -7,6 +7,7 @@
 #include "history/compression.h"
 #include "history/history_recorder.h"
 #include "history/lease_lookup.h"
+#include "io/clock.h"
 #include "io/file.h"
 #include "state/resources/apply_planner.h"
 #include "tests/support/manifests.h"
@@ -45,7 +46,7 @@ class HistoryTest : public testing::TestWithParam<std::size_t> {
 
   bool flush_recorder() {
     std::optional<bool> is_current;
-    recorder->flush_state(state, [&](bool result) { is_current = result; });
+    recorder->flush_state(state, wall_time, [&](bool result) { is_current = result; });
     EXPECT_TRUE(loop.run_until([&] { return is_current.has_value(); }, 60s));
     return is_current.value_or(false);
   }
@@ -57,6 +58,7 @@ class HistoryTest : public testing::TestWithParam<std::size_t> {
     entry.set_sequence(state.get_revision().sequence + 1);
     entry.set_previous_hash(state.get_revision().hash);
     entry.set_time_unix_ms(unix_ms);
+    entry.set_time_uncertainty_ms(wall_time.uncertainty_ms);
     *entry.add_records() = record;
     entries.push_back(*decode_entry(entry.SerializeAsString()));
     StateChanges changes;
@@ -116,12 +118,42 @@ class HistoryTest : public testing::TestWithParam<std::size_t> {
                          .min_available_bytes = 0,
                          .max_record_bytes = GetParam()};
   EventLoop loop;
+  /// Its uncertainty also applies to new entries.
+  WallTime wall_time{get_unix_milliseconds()};
   ClusterState state;
   std::vector<DecodedEntry> entries;
   std::optional<HistoryRecorder> recorder;
 };
 
 INSTANTIATE_TEST_SUITE_P(SegmentSizes, HistoryTest, testing::Values(1, 1 << 20));
+
+TEST_P(HistoryTest, ReportsAGapWhereAContradictedClockMayHaveMisplacedAGrant) {
+  grant_block(1, 100);
+  free_block(200);
+  wall_time.uncertainty_ms = 3'600'000;
+  grant_block(2, 10'000 + wall_time.uncertainty_ms);
+  free_block(20'000 + wall_time.uncertainty_ms);
+  wall_time.uncertainty_ms = 0;
+  grant_block(1, 30'000);
+
+  const auto has_gap = [this](std::int64_t unix_ms) {
+    return !look_up_leases(options.directory, {kEndpoint, unix_ms, unix_ms}).gaps.empty();
+  };
+  EXPECT_TRUE(has_gap(15'000));
+  EXPECT_FALSE(has_gap(150));
+}
+
+TEST_P(HistoryTest, DoesNotDateASegmentWithAClockThatWasNotCompared) {
+  recorder.reset();
+  grant_block(1, 100);
+  recorder.emplace(loop, options);
+  wall_time = {.unix_ms = 500, .is_compared = false};
+  EXPECT_FALSE(flush_recorder());
+
+  wall_time = {.unix_ms = 500, .uncertainty_ms = 400};
+  EXPECT_TRUE(flush_recorder());
+  EXPECT_EQ(list_segments(options.directory).back().start_unix_ms, 900);
+}
 
 TEST_P(HistoryTest, NamesOnlyTheOwnerOfABlockOrOfItsSlice) {
   commit_manifest(

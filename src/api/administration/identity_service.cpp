@@ -86,6 +86,7 @@ HttpResponse IdentityService::list_identities(const PeerIdentity& reader) const 
   IdentityList list{
       .identities = list_visible_identities(*options_.credentials.tls.get_registry(), reader.role),
       .time_unix_ms = get_unix_milliseconds(),
+      .confirmed_time_unix_ms = options_.clock->get_confirmed_unix_milliseconds(),
       .certificate_validity_ms = to_milliseconds(options_.certificate_validity)};
   if (options_.authorities != nullptr && options_.authorities->get_state().step != 0) {
     const AuthorityState& state = options_.authorities->get_state();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/administration/client_inventory.h"
+#include "api/administration/majority_clock.h"
 #include "api/administration/peer_clients.h"
 #include "api/router.h"
 #include "io/daemon/metrics.h"
@@ -35,6 +36,7 @@ class IdentityService {
     Duration certificate_validity{};
     const AuthorityStore* authorities = nullptr;
     ClientInventory* inventory = nullptr;
+    const MajorityClock* clock = nullptr;
   };
 
   IdentityService(EventLoop& loop, Router& router, Options options);

@@ -37,8 +37,12 @@ bool reads_cluster_state(const HttpRequest& request) {
 class HttpsApiServer final : public ApiServer, public controller::StateObserver {
  public:
   HttpsApiServer(EventLoop& loop, controller::ControlPlane& control_plane,
-                 const history::HistoryOptions& history_options)
-      : context_{.loop = loop, .control_plane = control_plane}, recorder_(loop, history_options) {
+                 const history::HistoryOptions& history_options,
+                 std::function<WallTime()> get_wall_time)
+      : context_{.loop = loop,
+                 .control_plane = control_plane,
+                 .get_wall_time = std::move(get_wall_time)},
+        recorder_(loop, history_options) {
     add_status_routes(router_, context_);
     add_resource_routes(router_, context_);
     add_lease_routes(router_, context_);
@@ -151,8 +155,10 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
 Result<std::unique_ptr<ApiServer>> ApiServer::create(EventLoop& loop, const TlsContext& tls,
                                                      Endpoint endpoint,
                                                      const history::HistoryOptions& history_options,
-                                                     controller::ControlPlane& control_plane) {
-  auto server = std::make_unique<HttpsApiServer>(loop, control_plane, history_options);
+                                                     controller::ControlPlane& control_plane,
+                                                     std::function<WallTime()> get_wall_time) {
+  auto server = std::make_unique<HttpsApiServer>(loop, control_plane, history_options,
+                                                 std::move(get_wall_time));
   BLOCKNAT_RETURN_IF_ERROR(server->start_listening(tls, endpoint));
   control_plane.add_state_observer(*server);
   return server;

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/router.h"
+#include "base/wall_time.h"
 #include "controller/interface/control_plane.h"
 #include "history/history_writer.h"
 #include "io/daemon/metrics.h"
@@ -17,7 +18,8 @@ class ApiServer {
   static Result<std::unique_ptr<ApiServer>> create(EventLoop& loop, const TlsContext& tls,
                                                    Endpoint endpoint,
                                                    const history::HistoryOptions& history_options,
-                                                   controller::ControlPlane& control_plane);
+                                                   controller::ControlPlane& control_plane,
+                                                   std::function<WallTime()> get_wall_time);
   virtual ~ApiServer() = default;
 
   /// For routes that other components serve.

@@ -6,7 +6,6 @@
 #include "api/server/history_queries.h"
 #include "api/server/routes.h"
 #include "history/change_search.h"
-#include "io/clock.h"
 
 namespace blocknat::api {
 namespace {
@@ -132,7 +131,8 @@ class ChangeHistoryRoutes {
                     const std::function<void(const history::ChangeSearchResult&)>& handle_result) {
     context_.require_caught_up();
     query.end_unix_ms =
-        request.get_time("until", get_unix_milliseconds(), TimeDirection::Past).value_or(INT64_MAX);
+        request.get_time("until", context_.get_wall_time().unix_ms, TimeDirection::Past)
+            .value_or(INT64_MAX);
     const auto search = [query](const std::filesystem::path& directory, bool is_current) {
       history::ChangeSearchResult result = history::search_changes(directory, query);
       result.has_gap |= !is_current;

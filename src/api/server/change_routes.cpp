@@ -7,7 +7,6 @@
 #include "api/timestamp.h"
 #include "config/json_reader.h"
 #include "config/manifest.h"
-#include "io/clock.h"
 #include "state/resources/flow_cuts.h"
 #include "state/resources/validation.h"
 
@@ -86,11 +85,12 @@ Decoder make_suspension_decoder(bool is_suspended, const Request& request) {
   return make_constant_decoder(change);
 }
 
-Decoder make_address_drain_decoder(bool is_drained, const Request& request) {
+Decoder make_address_drain_decoder(const ApiContext& context, bool is_drained,
+                                   const Request& request) {
   proto::ApplyRequest change;
   proto::AddressDrain& drain = *change.add_address_drains();
   drain.set_address(require_valid("address", parse_ipv4_address(request.name)).get_value());
-  const std::int64_t current_unix_ms = get_unix_milliseconds();
+  const std::int64_t current_unix_ms = context.get_wall_time().unix_ms;
   const std::int64_t deadline_unix_ms =
       request.get_time("deadline", current_unix_ms, TimeDirection::Future)
           .value_or(kNoDrainDeadline);
@@ -169,9 +169,10 @@ void add_change_routes(Router& router, ApiContext& context) {
   add_route("POST", "/v1/vms/{}/resume", std::bind_front(make_suspension_decoder, false));
   add_route("POST", "/v1/borders/{}/drain", std::bind_front(make_border_drain_decoder, true));
   add_route("POST", "/v1/borders/{}/undrain", std::bind_front(make_border_drain_decoder, false));
-  add_route("POST", "/v1/addresses/{}/drain", std::bind_front(make_address_drain_decoder, true),
-            {"deadline"});
-  add_route("POST", "/v1/addresses/{}/undrain", std::bind_front(make_address_drain_decoder, false));
+  add_route("POST", "/v1/addresses/{}/drain",
+            std::bind_front(make_address_drain_decoder, std::cref(context), true), {"deadline"});
+  add_route("POST", "/v1/addresses/{}/undrain",
+            std::bind_front(make_address_drain_decoder, std::cref(context), false));
   router.add_route("POST", "/v1/confirm-down", Access::Admin,
                    std::bind_front(confirm_borders_down, std::ref(context)));
 }

@@ -21,14 +21,15 @@ class HistoryQueries {
     }
     ++query_count_;
     const bool has_leader = !context_.control_plane.get_cluster_status().leader.empty();
-    recorder_.flush_state(context_.control_plane.get_state(), [=, this](bool is_current) {
-      worker_.submit_job(
-          std::bind_front(search, recorder_.get_directory(), is_current && has_leader),
-          [=, this](const auto& result) {
-            --query_count_;
-            handle_result(result);
-          });
-    });
+    recorder_.flush_state(
+        context_.control_plane.get_state(), context_.get_wall_time(), [=, this](bool is_current) {
+          worker_.submit_job(
+              std::bind_front(search, recorder_.get_directory(), is_current && has_leader),
+              [=, this](const auto& result) {
+                --query_count_;
+                handle_result(result);
+              });
+        });
   }
 
  private:

@@ -6,7 +6,6 @@
 #include "history/former_vms.h"
 #include "history/history_recorder.h"
 #include "history/lease_lookup.h"
-#include "io/clock.h"
 
 namespace blocknat::api {
 namespace {
@@ -72,7 +71,8 @@ class HistoryRoutes {
     context_.require_caught_up();
     const Endpoint endpoint = require_valid("endpoint", parse_endpoint(request.name));
     const std::int64_t tolerance_ms = to_milliseconds(request.get_duration("tolerance", 1s, 10min));
-    const std::int64_t current_unix_ms = get_unix_milliseconds();
+    const WallTime wall_time = context_.get_wall_time();
+    const std::int64_t current_unix_ms = wall_time.unix_ms;
     if (!request.parameters.contains("at") && !request.parameters.contains("tolerance")) {
       history::LookupResult result;
       history::match_lease(context_.control_plane.get_state(), endpoint, result.leases);
@@ -90,14 +90,22 @@ class HistoryRoutes {
     }
     const std::int64_t unix_ms =
         request.get_time("at", current_unix_ms, TimeDirection::Past).value_or(current_unix_ms);
-    if (unix_ms > current_unix_ms + tolerance_ms) {
+    if (unix_ms > wall_time.get_latest_unix_ms() + tolerance_ms) {
       throw ApiError(ErrorCode::Invalid, "at: {} is in the future", format_timestamp(unix_ms));
     }
+    const bool is_relative =
+        !request.parameters.contains("at") || parse_duration(request.get_text("at"));
     const auto search = [=](const std::filesystem::path& directory, bool is_current) {
-      return history::look_up_leases(directory, {.endpoint = endpoint,
-                                                 .start_unix_ms = unix_ms - tolerance_ms,
-                                                 .end_unix_ms = unix_ms + tolerance_ms,
-                                                 .is_history_current = is_current});
+      history::LookupResult result =
+          history::look_up_leases(directory, {.endpoint = endpoint,
+                                              .start_unix_ms = unix_ms - tolerance_ms,
+                                              .end_unix_ms = unix_ms + tolerance_ms,
+                                              .is_history_current = is_current});
+      if (is_relative && wall_time.uncertainty_ms != 0) {
+        result.gaps.push_back(
+            {unix_ms - wall_time.uncertainty_ms, unix_ms + wall_time.uncertainty_ms});
+      }
+      return result;
     };
     start_query(search,
                 std::bind_front(make_lookup_response, std::cref(context_), endpoint, unix_ms),

@@ -22,18 +22,18 @@ proto::LogRecord make_assignment(std::uint32_t address, const proto::Gateway* ga
 }
 
 bool is_drain_complete(const LeaseMap& leases, const proto::AddressDrain& drain,
-                       std::int64_t time_unix_ms) {
+                       WallTime wall_time) {
   const AddressBlocks* blocks = leases.find_address(Ipv4Address(drain.address()));
-  return time_unix_ms >= drain.deadline_unix_ms() || blocks == nullptr ||
+  return wall_time.has_reached(drain.deadline_unix_ms()) || blocks == nullptr ||
          std::ranges::count(blocks->blocks, BlockState::Leased, &Block::state) == 0;
 }
 
 void plan_drain_completion(const LeaseMap& leases, const proto::Gateway& gateway,
-                           std::int64_t time_unix_ms, std::vector<proto::LogRecord>& records) {
+                           WallTime wall_time, std::vector<proto::LogRecord>& records) {
   proto::Gateway updated = gateway;
   updated.clear_draining_addresses();
   for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
-    if (is_drain_complete(leases, drain, time_unix_ms)) {
+    if (is_drain_complete(leases, drain, wall_time)) {
       auto& addresses = *updated.mutable_addresses();
       addresses.erase(std::remove(addresses.begin(), addresses.end(), drain.address()),
                       addresses.end());
@@ -45,7 +45,7 @@ void plan_drain_completion(const LeaseMap& leases, const proto::Gateway& gateway
     updated.set_generation(gateway.generation() + 1);
     proto::ResourceChangeSet& change_set = *records.emplace_back().mutable_resource_changes();
     change_set.set_actor("controller");
-    change_set.set_time_unix_ms(time_unix_ms);
+    change_set.set_time_unix_ms(wall_time.unix_ms);
     *change_set.add_changes()->mutable_gateway() = std::move(updated);
   }
 }
@@ -71,7 +71,7 @@ bool AddressReconciler::can_assign_new_addresses() const {
 }
 
 std::vector<proto::LogRecord> AddressReconciler::plan_inactive_addresses(
-    std::int64_t time_unix_ms, MonotonicTime current_time) {
+    WallTime wall_time, MonotonicTime current_time) {
   const ClusterState& state = view_.get_state();
   const ResourceSet& resources = state.get_resources();
   std::vector<proto::LogRecord> records;
@@ -108,8 +108,8 @@ std::vector<proto::LogRecord> AddressReconciler::plan_inactive_addresses(
       break;
     }
     plan_drain_completion(state.get_leases(),
-                          *resources.get_gateways().find_by_uid(gateway_id.get_value()),
-                          time_unix_ms, records);
+                          *resources.get_gateways().find_by_uid(gateway_id.get_value()), wall_time,
+                          records);
   }
   return records;
 }

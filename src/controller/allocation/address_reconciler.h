@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/wall_time.h"
 #include "controller/nodes/cluster_view.h"
 
 namespace blocknat::controller {
@@ -21,7 +22,7 @@ class AddressReconciler {
 
   /// Returns the records that end drains, revoke the holders that ignore a withdrawal (S7) and
   /// reassign the withdrawn addresses that have become free.
-  std::vector<proto::LogRecord> plan_inactive_addresses(std::int64_t time_unix_ms,
+  std::vector<proto::LogRecord> plan_inactive_addresses(WallTime wall_time,
                                                         MonotonicTime current_time);
 
  private:

@@ -20,10 +20,10 @@ constexpr std::size_t kMaxStagedBytes = std::size_t{256} << 10;
 constexpr std::size_t kMaxChangeSetBytes = store::kMaxEntryBytes - (std::size_t{1} << 20);
 
 /// The leader's clock ends a drain, and that of the controller that took the request may differ.
-void set_drain_deadlines(proto::ApplyRequest& request, std::int64_t time_unix_ms) {
+void set_drain_deadlines(proto::ApplyRequest& request, WallTime wall_time) {
   if (request.drain_timeout_ms() != 0) {
     for (proto::AddressDrain& drain : *request.mutable_address_drains()) {
-      drain.set_deadline_unix_ms(time_unix_ms + request.drain_timeout_ms());
+      drain.set_deadline_unix_ms(wall_time.get_latest_unix_ms() + request.drain_timeout_ms());
     }
   }
 }
@@ -115,8 +115,8 @@ bool CommandExecutor::advance_to_confirmed_command(MonotonicTime current_time) {
   return !queue_.empty();
 }
 
-bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker,
-                                    std::int64_t time_unix_ms, MonotonicTime current_time) {
+bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker, WallTime wall_time,
+                                    MonotonicTime current_time) {
   remove_expired_executions(current_time);
   for (; current_time >= resume_time_ && builder.get_staged_bytes() < kMaxStagedBytes &&
          advance_to_confirmed_command(current_time);
@@ -127,7 +127,7 @@ bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker,
     proto::CommandResult& result = uncommitted_results_.back().result;
     result.set_command_id(command.command_id());
     if (command.has_apply()) {
-      set_drain_deadlines(*command.mutable_apply(), time_unix_ms);
+      set_drain_deadlines(*command.mutable_apply(), wall_time);
       execute_apply(command.apply(), builder, result);
     } else {
       execute_confirm_down(command.confirm_down(), revoker, current_time, result);

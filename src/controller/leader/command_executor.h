@@ -5,6 +5,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "base/wall_time.h"
 #include "controller/fencing/revoker.h"
 #include "protocol/controller_peer.pb.h"
 
@@ -31,7 +32,7 @@ class CommandExecutor {
                                                   MonotonicTime current_time);
   void confirm_ticket(const proto::CommandTicket& ticket);
   /// Executes as many commands as fit the entry. Returns whether results wait for its commit.
-  bool plan_commands(EntryBuilder& builder, Revoker& revoker, std::int64_t time_unix_ms,
+  bool plan_commands(EntryBuilder& builder, Revoker& revoker, WallTime wall_time,
                      MonotonicTime current_time);
   void handle_commit(const Revision& revision);
   std::vector<RoutedResult> take_results() { return std::exchange(released_results_, {}); }

@@ -36,7 +36,7 @@ void Leader::add_host_request(proto::HostRequest request, MonotonicTime current_
   }
 }
 
-void Leader::append_next_entry(std::int64_t time_unix_ms, MonotonicTime current_time) {
+void Leader::append_next_entry(WallTime wall_time, MonotonicTime current_time) {
   if (writer_.get_append_time()) {
     return;
   }
@@ -50,11 +50,11 @@ void Leader::append_next_entry(std::int64_t time_unix_ms, MonotonicTime current_
     if (!writer_.has_staged_records()) {
       return;
     }
-  } else if (!plan_entry(time_unix_ms, current_time)) {
+  } else if (!plan_entry(wall_time, current_time)) {
     return;
   }
   pacer_.record_entry(current_time);
-  writer_.append_entry(time_unix_ms, current_time);
+  writer_.append_entry(wall_time, current_time);
 }
 
 void Leader::handle_commit(MonotonicTime current_time) {
@@ -101,16 +101,16 @@ void Leader::plan_takeover() {
   }
 }
 
-bool Leader::plan_entry(std::int64_t time_unix_ms, MonotonicTime current_time) {
+bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
   if (current_time >= maintenance_time_) {
     maintenance_time_ = current_time + kTickInterval / 2;
     plan_features();
     revoker_->plan_revocations(current_time);
-    builder_.stage_records(addresses_.plan_inactive_addresses(time_unix_ms, current_time));
+    builder_.stage_records(addresses_.plan_inactive_addresses(wall_time, current_time));
   }
   plan_history_loss();
   const bool has_command_results =
-      commands_.plan_commands(builder_, *revoker_, time_unix_ms, current_time);
+      commands_.plan_commands(builder_, *revoker_, wall_time, current_time);
   if (builder_.has_gateway_change() && addresses_.can_assign_new_addresses()) {
     builder_.clear_gateway_change();
     builder_.stage_records(addresses_.plan_new_assignments());
@@ -119,7 +119,11 @@ bool Leader::plan_entry(std::int64_t time_unix_ms, MonotonicTime current_time) {
       current_time >= get_next_deadline()) {
     plan_host_requests(current_time);
   }
-  return has_command_results || writer_.has_staged_records();
+  // An entry without records tells the history that the times of its predecessors are doubtful.
+  const bool was_clock_contradicted =
+      std::exchange(is_clock_contradicted_, wall_time.uncertainty_ms != 0);
+  return has_command_results || writer_.has_staged_records() ||
+         (is_clock_contradicted_ && !was_clock_contradicted);
 }
 
 void Leader::plan_host_requests(MonotonicTime current_time) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/wall_time.h"
 #include "controller/allocation/address_reconciler.h"
 #include "controller/fencing/revoker.h"
 #include "controller/interface/controller_options.h"
@@ -43,7 +44,7 @@ class Leader {
 
   void add_host_request(proto::HostRequest request, MonotonicTime current_time);
   /// Appends the next entry, if none is in flight and there is anything to commit.
-  void append_next_entry(std::int64_t time_unix_ms, MonotonicTime current_time);
+  void append_next_entry(WallTime wall_time, MonotonicTime current_time);
   /// Must follow each LogWriter::Outcome::Committed.
   void handle_commit(MonotonicTime current_time);
   /// Returns when queued requests are due. Other work needs only a call per kTickInterval.
@@ -54,7 +55,7 @@ class Leader {
   void plan_takeover();
   void plan_features();
   /// Returns whether an entry must be appended.
-  bool plan_entry(std::int64_t time_unix_ms, MonotonicTime current_time);
+  bool plan_entry(WallTime wall_time, MonotonicTime current_time);
   void plan_history_loss();
   /// Stages the records for as many requests as fit one entry, in arrival order.
   void plan_host_requests(MonotonicTime current_time);
@@ -70,6 +71,7 @@ class Leader {
   RequestPriority queued_priority_ = RequestPriority::AheadOfNeed;
   /// The last entry had no space for some of `host_requests_`.
   bool has_backlog_ = false;
+  bool is_clock_contradicted_ = false;
   CommandExecutor commands_;
   std::unique_ptr<Revoker> revoker_;
   BatchPacer pacer_;

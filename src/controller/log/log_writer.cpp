@@ -20,13 +20,15 @@ void LogWriter::stage_record(proto::LogRecord record, StateChanges& changes) {
   *entry_.entry.add_records() = std::move(record);
 }
 
-void LogWriter::append_entry(std::int64_t time_unix_ms, MonotonicTime current_time) {
+void LogWriter::append_entry(WallTime wall_time, MonotonicTime current_time) {
   proto::LogEntry& entry = entry_.entry;
   entry.set_format_version(kLogFormatVersion);
   entry.set_epoch(epoch_);
   entry.set_sequence(expected_head_.sequence + 1);
   entry.set_previous_hash(expected_head_.hash);
-  entry.set_time_unix_ms(time_unix_ms);
+  entry.set_time_unix_ms(wall_time.unix_ms);
+  entry.set_time_uncertainty_ms(wall_time.uncertainty_ms);
+  entry.set_is_time_uncompared(!wall_time.is_compared);
   request_.entry = entry.SerializeAsString();
   entry_.revision = {epoch_, entry.sequence(), compute_entry_hash(request_.entry)};
   request_.expected_head = to_log_head(expected_head_);

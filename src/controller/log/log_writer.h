@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/wall_time.h"
 #include "controller/log/log_replica.h"
 #include "store/log_store.h"
 
@@ -22,7 +23,7 @@ class LogWriter {
   std::size_t get_staged_bytes() const { return staged_bytes_; }
 
   /// Appends the staged records, which may be none, as one entry.
-  void append_entry(std::int64_t time_unix_ms, MonotonicTime current_time);
+  void append_entry(WallTime wall_time, MonotonicTime current_time);
   /// Returns when the append in flight began.
   const std::optional<MonotonicTime>& get_append_time() const { return append_time_; }
   /// Repeats an append whose outcome is unknown.

@@ -10,7 +10,6 @@ import pytest
 from clock_offset import build_clock_library
 from dev_cluster import wait_until
 from installed_cluster import InstalledCluster
-from known_bugs import assert_fixed, mark_known_bug
 from repository import BINARY_DIRECTORY
 
 DAY_SECONDS = 24 * 3600
@@ -65,10 +64,12 @@ def test_controller_with_a_wrong_clock_issues_a_certificate_that_is_not_due(clus
                           capture_output=True).returncode == 0
 
 
-@mark_known_bug("N137", "a controller that has heard only one peer since its start trusts its own clock")
 def test_wrong_clock_is_outvoted_while_a_controller_is_down(cluster, monkeypatch):
     """A token's expiry shows the clock of the log and of drain deadlines, whichever controller leads."""
     first, second, third = cluster.deploy().controllers
+    # The warning proves that `first` has read the clock of `third`.
+    log_path = restart_with_clock_offset(first, 3, monkeypatch)
+    wait_until(lambda: "off the other controllers" in log_path.read_text(), timeout=60, description="the warning")
     third.kill_daemon()
     restart_with_clock_offset(second, -3, monkeypatch)
     wait_until(second.is_api_listening, timeout=60)
@@ -78,8 +79,4 @@ def test_wrong_clock_is_outvoted_while_a_controller_is_down(cluster, monkeypatch
                                "--server", second.address, "token", "create", "viewer", "alice")
         return abs(datetime.datetime.fromisoformat(token["expires"]).timestamp() - time.time()) < DAY_SECONDS
 
-    # The controller polls its peer once a second.
-    deadline = time.monotonic() + 3
-    while not (is_correct := is_expiry_correct()) and time.monotonic() < deadline:
-        time.sleep(0.5)
-    assert_fixed(is_correct, "the token's expiry is more than a day off")
+    wait_until(is_expiry_correct, timeout=60, description="a token whose expiry is less than a day off")

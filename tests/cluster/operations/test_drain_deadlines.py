@@ -36,6 +36,21 @@ def test_tenant_drains_its_address_with_a_deadline(create_cluster):
     assert_connected(pairs[0])
 
 
+def test_lone_controller_with_a_wrong_clock_keeps_a_drain_and_reports_a_gap(create_cluster):
+    cluster = create_cluster().start("--controllers", 1, "--hosts", 1, "--borders", 1)
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
+    cluster.run_cli("address", "drain", "203.0.113.1", "--deadline", "2h", "--wait")
+
+    restart_with_clock_offset(cluster, "controller-0", CLOCK_OFFSET_SECONDS)
+
+    wait_until(lambda: cluster.run_cli("vm", "suspend", "vm-1", "--wait", check=False).returncode == 0, timeout=60,
+               description="a write after the restart")
+    assert not select.select([pair[0]], [], [], 3)[0], "the connection was reset in a drain with deadline=2h"
+    assert_connected(pair)
+    lookup_time = datetime.datetime.now(datetime.timezone.utc).isoformat(timespec="milliseconds")
+    wait_until(lambda: not cluster.get_json("lookup", "203.0.113.1:2000", "--at", lookup_time)["complete"], timeout=60)
+
+
 def is_voting(cluster, name):
     with contextlib.suppress(OSError):  # Until the metrics port listens.
         return cluster.get_metric(name, "blocknat_store_member_voting")
