@@ -19,6 +19,7 @@ class TestNetwork {
 
   const TrafficStatistics& run_scenario() {
     for (; !vms_.is_finished(); current_time += 1ms) {
+      step_callback();
       vms_.advance_time(current_time);
       servers_.advance_time(current_time);
       while (!outbound_.packets.empty() || !inbound_.packets.empty()) {
@@ -34,6 +35,8 @@ class TestNetwork {
   /// Each filter may change a translated packet, and returns false to drop it.
   std::function<bool(Packet&)> outbound_filter = [](Packet&) { return true; };
   std::function<bool(Delivery&)> inbound_filter = [](Delivery&) { return true; };
+  /// Runs before each step of the VMs, and may advance `current_time`.
+  std::function<void()> step_callback = [] {};
 
  private:
   /// Passes each packet through the wire format.

@@ -45,6 +45,21 @@ TEST(TrafficTest, DnsQueriesGoToPort53AndAreAnswered) {
   EXPECT_THAT(statistics.violations.examples, testing::IsEmpty());
 }
 
+TEST(TrafficTest, OverloadedWorkerBreaksNoFlowOfACorrectNat) {
+  // The worker needs 200 us per packet, a quarter of the final rate of exchanges, and its socket
+  // holds 4,096 replies.
+  TestNetwork network(
+      "traffic: [{name: a, tenants: shop, rate: 2000, protocol: udp, exchange_interval: 1s, "
+      "lifetime: {median: 10m, p99: 20m}}]\n");
+  std::int64_t packet_count = 0;
+  network.step_callback = [&] { network.current_time += std::exchange(packet_count, 0) * 200us; };
+  network.inbound_filter = [&](Delivery&) { return ++packet_count <= 4096; };
+  const TrafficStatistics& statistics = network.run_scenario();
+  EXPECT_THAT(statistics.violations.examples, testing::IsEmpty());
+  EXPECT_EQ(statistics.events.retransmissions, 0);
+  EXPECT_GT(statistics.classes[0].counts.established, 19000);
+}
+
 TEST(TrafficTest, ShortTcpConnectionHasSevenPackets) {
   TestNetwork network(make_traffic("stop: 9s"));
   const TrafficStatistics& statistics = network.run_scenario();

@@ -62,9 +62,9 @@ void VmEndpoints::set_time(Duration current_time) {
 
 Duration VmEndpoints::advance_time(Duration current_time) {
   set_time(current_time);
-  stack_.run_timers();
+  const bool is_current = stack_.run_timers();
   probes_.send_requests(current_tick_);
-  Duration next_time = Duration::max();
+  Duration next_time = is_current ? Duration::max() : current_time;
   for (ArrivalProcess& arrivals : arrivals_) {
     open_due_connections(arrivals, current_time);
     next_time = std::min(next_time, arrivals.get_next_time());

@@ -31,7 +31,8 @@ class VmStack {
   }
   /// Opens the connections, and empties `arrivals`.
   void open_connections(ArrivalBatch& arrivals);
-  void run_timers();
+  /// Runs a bounded number of due timers, and returns true if none is left.
+  bool run_timers();
 
   void prefetch_socket(const SocketKey& key) const {
     sockets_.prefetch_socket(sockets_.get_slot(key));

@@ -9,17 +9,22 @@ namespace blocknat::sim {
 namespace {
 
 constexpr std::size_t kSlotsPerSweep = 4096;
+/// A worker reads replies only between steps. Without this bound, each step of an overloaded worker
+/// is longer than the last, and its own socket drops the replies.
+constexpr std::size_t kTimersPerStep = 1024;
 
 }  // namespace
 
-void VmStack::run_timers() {
-  while (timers_.get_tick() < current_tick_) {
+bool VmStack::run_timers() {
+  for (std::size_t count = 0; timers_.get_tick() < current_tick_ && count < kTimersPerStep;) {
     const std::span<const std::uint32_t> slots = timers_.advance_tick();
+    count += slots.size();
     for (std::size_t offset = 0; offset < slots.size(); offset += kBatchSize) {
       run_timer_batch(slots.subspan(offset, std::min(kBatchSize, slots.size() - offset)));
     }
   }
   sweep_stopped_vms();
+  return timers_.get_tick() >= current_tick_;
 }
 
 void VmStack::run_timer_batch(std::span<const std::uint32_t> slots) {
