@@ -41,6 +41,12 @@ TEST_F(LoadShedderTest, DiscardingAQueueDoesNotEndItsBacklog) {
   EXPECT_GT(offer_batches(500ms, 64, 16), 0.5);
 }
 
+TEST_F(LoadShedderTest, DiscardingAQueueEndsTheGracePeriod) {
+  EXPECT_EQ(offer_batches(250ms, 64, 16), 0);
+  shedder.record_discard(current_time);
+  EXPECT_GT(offer_batches(100ms, 64, 16), 0.5);
+}
+
 TEST_F(LoadShedderTest, RefusesNothingBesideABulkTransfer) {
   EXPECT_EQ(offer_batches(5s, 1024, 16), 0);
 }
