@@ -70,9 +70,15 @@ std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
   constexpr double kMaxDatagramRatePerPeer = 3'500;
   // A datagram that wakes an idle CPU costs its sender about 25 us.
   constexpr double kMaxPeersPerWorker = 1000;
+  constexpr double kConnectionsPerExchange = 2 / kUnbundledDatagramsPerConnection;
   double rate = 0;
   for (const TrafficClass& traffic_class : plan.scenario.classes) {
-    rate += traffic_class.rate;
+    const double exchange_count =
+        traffic_class.lifetime && traffic_class.exchange_interval
+            ? to_seconds(std::min(traffic_class.lifetime->median, plan.get_end_time())) /
+                  to_seconds(*traffic_class.exchange_interval)
+            : 0;
+    rate += traffic_class.rate * (1 + exchange_count * kConnectionsPerExchange);
   }
   const double datagram_rate = std::min(rate * kUnbundledDatagramsPerConnection,
                                         static_cast<double>(peer_count) * kMaxDatagramRatePerPeer);
