@@ -172,6 +172,12 @@ StoreStatus RecoveryCore::get_store_status(const LogHead& member_head,
   return status;
 }
 
+bool RecoveryCore::has_majority_promise() const {
+  return 1 + peers_.count_peers([this](const RecoveryStatus& status) {
+    return status.promised_epoch() == config_.promised_epoch;
+  }) >= get_majority();
+}
+
 bool RecoveryCore::is_peer_joining(const std::string& peer_name) const {
   const auto& peers = peers_.get_reachable_peers();
   const auto peer = peers.find(peer_name);

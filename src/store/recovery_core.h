@@ -86,6 +86,9 @@ class RecoveryCore {
   /// Whether a majority of the declared controllers has become voters in the promised epoch.
   bool is_established() const { return is_established_; }
   bool reaches_majority() const { return count_reachable_controllers() >= get_majority(); }
+  /// Whether a majority of the controllers reports the promised epoch.
+  bool has_majority_promise() const;
+  bool requests_override() const { return requests_override_; }
   bool is_peer_joining(const std::string& peer_name) const;
   /// The arguments describe the running member, and are ignored unless it is a voter.
   StoreStatus get_store_status(const LogHead& member_head, bool is_member_leader) const;

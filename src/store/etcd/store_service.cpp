@@ -49,10 +49,10 @@ struct Override {
   std::function<void(const Status&)> on_saved;
 };
 
-/// A restored log takes the epoch that was just promised, which makes it the freshest. It is marked
-/// as forced itself, because a crash discards the override but not the log.
-Status install_restored_log(const RestoredLog& log, StoreDirectory& directory) {
-  const std::uint64_t epoch = directory.get_state().promised_epoch();
+/// A restored log takes the `epoch` that was just promised, which makes it the freshest. It is
+/// marked as forced itself, because a crash discards the override but not the log.
+Status install_restored_log(const RestoredLog& log, std::uint64_t epoch,
+                            StoreDirectory& directory) {
   KeyValues contents = build_checkpointed_log(log.contents, log.checkpoint);
   contents[kForcedEpochKey] = encode_number(epoch);
   contents[kEpochStartKey] = encode_epoch_start(epoch, epoch, log.contents.head);
@@ -190,10 +190,38 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     member_status_.Clear();
     member_head_ = {};
     partition_start_time_.reset();
+    if (override_ && override_->restored_log) {
+      restore_epoch_ = core_.get_promised_epoch();
+    } else {
+      finish_stopping();
+    }
+  }
+
+  /// Controllers that have not promised the restored log's epoch may continue in an earlier one,
+  /// and that log would replace theirs at any later time. Meanwhile, the others wait for this stop.
+  void continue_restore() {
+    if (restore_epoch_ == 0) {
+      return;
+    }
+    if (!core_.requests_override() || !core_.reaches_majority() ||
+        core_.get_promised_epoch() != restore_epoch_) {
+      core_.cancel_override();
+      std::exchange(override_, nullptr)
+          ->on_saved(make_error("no majority of the controllers has accepted the restore, and the "
+                                "log is unchanged; repeat the request"));
+    } else if (!core_.has_majority_promise()) {
+      return;
+    }
+    finish_stopping();
+    restore_epoch_ = 0;
+  }
+
+  void finish_stopping() {
     if (override_) {
-      member_worker_.submit_task([this, request = override_](const Worker::Context& context) {
+      member_worker_.submit_task([this, request = override_,
+                                  epoch = restore_epoch_](const Worker::Context& context) {
         const Status status = request->restored_log
-                                  ? install_restored_log(*request->restored_log, *directory_)
+                                  ? install_restored_log(*request->restored_log, epoch, *directory_)
                                   : Status();
         context.post([this, status] {
           if (status) {
@@ -344,6 +372,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     }
     log_store_.set_route(std::move(route));
     publish_status();
+    continue_restore();
     confirm_override();
   }
 
@@ -398,7 +427,9 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
 
   /// Set until the member has stopped and any restored log is durable.
   std::shared_ptr<const Override> override_;
-  /// Set from then until a majority votes.
+  /// The epoch of `override_` while it waits for a majority's promises, or 0.
+  std::uint64_t restore_epoch_ = 0;
+  /// Set from the end of `override_` until a majority votes.
   std::shared_ptr<const Override> unconfirmed_override_;
   /// Of the last seed that this process has tried to adopt since the last override, or 0.
   std::uint64_t seeded_epoch_ = 0;

@@ -1,7 +1,9 @@
-"""A restore that the CLI has confirmed is durable."""
+"""A restore that the CLI has confirmed is durable, and one that has failed does not run later."""
 
 import contextlib
+import json
 
+from api_session import ApiSession
 from dev_cluster import wait_until
 from installed_cluster import InstalledCluster
 from repository import BINARY_DIRECTORY
@@ -26,3 +28,30 @@ def test_restore_survives_the_loss_of_the_controller_that_confirmed_it(tmp_path)
         wait_until(lambda: cluster.get_status().get("revision", {}).get("epoch", 0) > epoch, timeout=60)
 
         wait_until(lambda: "vm-0" in run_until_success("get", "vms", "-o", "json"), description="the restored VM")
+
+
+def test_failed_restore_does_not_run_when_a_partition_ends(cluster, tmp_path):
+    def run_until_success(*arguments, **options):
+        def run_cli():
+            result = cluster.run_cli(*arguments, "-o", "json", check=False, **options)
+            return result.returncode == 0 and json.loads(result.stdout)
+        return wait_until(run_cli, timeout=60)
+
+    cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    addresses = ", ".join(node["address"] for name, node in cluster.get_nodes().items() if name != "controller-0")
+    session = ApiSession(cluster)
+    session.get("/v1/status")
+    cluster.run_in("controller-0", "nft", "-f", "-", input=f"""table inet fault {{
+        chain input {{ type filter hook input priority 0; ip saddr {{ {addresses} }} drop; }}
+        chain output {{ type filter hook output priority 0; ip daddr {{ {addresses} }} drop; }}
+    }}""")
+    # For another second, the controller takes its peers for reachable.
+    with contextlib.suppress(TimeoutError):
+        session.send_request("POST", "/v1/restore?confirm=true", (tmp_path / "region.backup").read_bytes(), 503)
+    run_until_success("apply", "-f", "-", "--yes",
+                      input=json.dumps({"gateways": [{"name": "after", "addresses": ["203.0.113.200"]}]}))
+
+    cluster.run_in("controller-0", "nft", "delete", "table", "inet", "fault")
+
+    wait_until(lambda: cluster.get_metric("controller-0", "blocknat_store_member_voting") == 1, timeout=60)
+    assert "after" in [gateway["name"] for gateway in run_until_success("get", "gateways")["gateways"]]
