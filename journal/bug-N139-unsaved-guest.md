@@ -1,13 +1,18 @@
-# N139: a guest uses the NAT before its address is saved (open)
+# N139: a guest uses the NAT before its address is saved
 
 **Found by** `test_guests_that_swap_names_in_a_reboot_are_refused`, which failed once at a load average of 130. After the power loss, one tenant's guest left through
-another's gateway. It gets no old reply, since a reboot ends every flow.
+another's gateway. It got no old reply, since a reboot ends every flow.
 
-**Cause.** Under a `vnetN` name, a guest's first packet waits at most 0.5 s for the write of `guests`, and not at all after a failed one. The file showed that the second
-VM had no pin at the reboot.
+**Cause.** Under a `vnetN` name, a guest's first packet waited at most 0.5 s for the write of `guests`, and not at all after a failed one. A new attachment of the
+fast path, a restart or a new gateway also ended the wait.
 
-**Not fixed.** Waiting without a limit would leave every new guest without a NAT on a full or stalled disk, and would exceed the 4 s that P1 allows inside the NAT.
-Refusing such guests explicitly would be safe, and was not built. A name that belongs to the guest, as the libvirt hook declares, needs no pin.
+**Fix.** No packet passes until the pin is durable. The first ones wait up to 3 s. After that or a failed write, each gets a reset or an ICMP error, and counts as
+the refusal `unsaved_guest`. The write is retried each second, and `FlowOwner` passes the state to the next process. The counter is the daemon's own, since a new
+`RefusalReason` would change the layout of the flow memory.
 
-**Tests.** `test_guest_whose_address_was_not_saved_is_not_replaced_in_a_reboot`, an expected failure. The first test now waits for the file before the power loss,
-so it no longer checks that the first packet waits.
+**Limit.** A guest that was never saved has never had the NAT, so after a reboot the VM is the next guest that uses it, as after a silent guest (W16).
+
+**Cost.** On a full or stalled disk, a new guest under a `vnetN` name has no NAT. Saved guests and chosen names, as the libvirt hook declares, are not affected.
+
+**Tests.** `test_guest_is_refused_until_its_address_is_saved` and `test_guest_is_refused_while_the_disk_is_stalled`. The first test no longer waits for the file
+before the power loss.

@@ -35,7 +35,12 @@ alternative name, as the libvirt hook sets it, passes that on.
 - A daemon without BPF that is stopped between its check of the guest and its `write` still sends that one batch. See N81.
 - In the first 3 s of a partition, the successor of a guest that sent nothing is accepted. Waiting for a new answer would delay the
   first packet of every guest whose device has just joined its bridge.
-- A crash between the writes of `declaration` and `guests` after a change of the gateway loses the pin.
+
+## A power loss after a change of the gateway
+
+If `declaration` had the new attachment ID and `guests` did not, the VM had no pin after the reboot. Each pinned VM now has a second
+record, keyed by its UID, which earlier releases keep as that of an undeclared VM. The test is
+`test_pin_survives_a_power_loss_before_a_new_gateway_is_saved`.
 
 **Cost.** While no controller answers, a guest that returns on a new device with a new MAC address has no NAT; otherwise it waits
 up to 1 s from the device's creation. A silent `vnetN` guest gets an ARP request every 30 s.

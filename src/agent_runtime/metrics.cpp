@@ -41,7 +41,8 @@ void visit_reasons(Visit visit) {
   }
 }
 
-void collect_traffic_metrics(const AgentCore& core, MetricsWriter& metrics) {
+void collect_traffic_metrics(const MonitoredComponents& components, MetricsWriter& metrics) {
+  const AgentCore& core = components.core;
   const auto add_direction = [&](const char* direction, auto packets, auto bytes) {
     metrics.add_counter("blocknat_agent_packets_total", "Packets translated.",
                         sum_translators(core, packets), {{"direction", direction}});
@@ -67,12 +68,16 @@ void collect_traffic_metrics(const AgentCore& core, MetricsWriter& metrics) {
                     }));
   metrics.add_gauge("blocknat_agent_held_tuples", "Tuples held for the reuse delay.",
                     sum_translators(core, &TranslatorCounters::held_tuple_count));
+  const auto add_refusals = [&](std::string_view reason, std::uint64_t count) {
+    metrics.add_counter("blocknat_agent_refusals_total", "Connections refused explicitly.", count,
+                        {{"reason", std::string(reason)}});
+  };
   visit_reasons<nat::RefusalReason>([&](nat::RefusalReason reason) {
-    metrics.add_counter(
-        "blocknat_agent_refusals_total", "Connections refused explicitly.",
-        sum_translators(core, [&](const auto& counters) { return counters.refusals[reason]; }),
-        {{"reason", std::string(to_string(reason))}});
+    add_refusals(to_string(reason), sum_translators(core, [&](const auto& counters) {
+                   return counters.refusals[reason];
+                 }));
   });
+  add_refusals("unsaved_guest", components.devices.get_counters().unsaved_guest_count);
 }
 
 void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& metrics) {
@@ -229,7 +234,7 @@ std::uint64_t count_leases(const AgentCore& core) {
 }
 
 void collect_metrics(const MonitoredComponents& components, MetricsWriter& metrics) {
-  collect_traffic_metrics(components.core, metrics);
+  collect_traffic_metrics(components, metrics);
   collect_drop_metrics(components, metrics);
   collect_host_metrics(components.core, metrics);
   collect_grant_metrics(components.core, metrics);

@@ -2,6 +2,7 @@
 
 #include "fastpath/agent/agent_fast_path.h"
 #include "io/clock.h"
+#include "packet/build.h"
 
 namespace blocknat::attachment {
 namespace {
@@ -9,8 +10,10 @@ namespace {
 constexpr std::size_t kSendArenaSize = 256 << 10;
 /// Limits the disk writes that a guest can cause by changing its MAC address.
 constexpr Duration kStationChangeDelay = 1s;
-/// A disk that is slower than this delays a new guest no further.
-constexpr Duration kMaxHoldDuration = 500ms;
+/// How long a guest's packets wait for the write of its pin, or for a pass that identifies it.
+constexpr Duration kMaxHoldDuration = 3s;
+constexpr Duration kHoldPollInterval = 10ms;
+constexpr Duration kSaveRetryInterval = 1s;
 /// A bridge forwards on a new port within 1 s without STP. With STP, or while the bridge is down,
 /// the port delays each `--wait` for this host no longer than this.
 constexpr Duration kGatewayPortTimeout = 5s;
@@ -41,6 +44,10 @@ const MacAddress& get_guest_mac_address(EthernetPort& port) {
 
 bool is_silent_guest(const proto::Vm& vm, EthernetPort& port) {
   return is_guest_pinned(vm) && get_guest_mac_address(port) == MacAddress{};
+}
+
+bool allows_forwarding(const Binding& binding) {
+  return binding.watch_index != 0 && !binding.is_tap_closed;
 }
 
 }  // namespace
@@ -79,16 +86,17 @@ void DeviceManager::attach_fast_path(const Device& device) {
   }
   const bool is_bridge_port =
       binding->bridge_index != 0 && binding->path != PacketPath::GatewayPort;
-  fast_path_->attach_vm({.vm_id = device.get_id(),
-                         .interface_index = binding->port_index,
-                         .mtu = binding->mtu,
-                         .may_redirect_to_peer = binding->may_redirect_to_peer,
-                         .is_own_tap = device.is_own_tap,
-                         .bridge_port_socket = is_bridge_port ? device.port->get_descriptor() : -1,
-                         .gateway = &device.port->get_gateway(),
-                         .watch_index = binding->watch_index,
-                         .device_id = binding->device_id,
-                         .may_forward = binding->watch_index != 0 && !binding->is_tap_closed});
+  fast_path_->attach_vm(
+      {.vm_id = device.get_id(),
+       .interface_index = binding->port_index,
+       .mtu = binding->mtu,
+       .may_redirect_to_peer = binding->may_redirect_to_peer,
+       .is_own_tap = device.is_own_tap,
+       .bridge_port_socket = is_bridge_port ? device.port->get_descriptor() : -1,
+       .gateway = &device.port->get_gateway(),
+       .watch_index = binding->watch_index,
+       .device_id = binding->device_id,
+       .may_forward = allows_forwarding(*binding) && device.awaited_publication == 0});
 }
 
 void DeviceManager::start_resumption(const proto::FlowOwners& owners) {
@@ -138,6 +146,7 @@ void DeviceManager::attach_device(const proto::Vm& vm) {
   device.request.is_resumed = inherited_owners_.has_value();
   if (inherited_owners_ && inherited_owners_->contains(vm_id)) {
     device.owner = device.request.inherited_owner = inherited_owners_->at(vm_id);
+    device.awaited_publication = device.owner->has_unsaved_pin ? publication_count_ + 1 : 0;
   }
   if (const auto inherited = inherited_devices_.extract(vm_id)) {
     auto [binding, port] = import_port(vm, inherited.mapped());
@@ -252,7 +261,10 @@ std::string DeviceManager::get_error(VmId vm_id) const {
   const auto station =
       device.port ? device.port->get_gateway().get_refused_station() : std::nullopt;
   if (!station) {
-    return device.error;
+    return device.port && device.has_save_failed
+               ? "the guest's connections are refused until the agent has saved its MAC address; "
+                 "check the disk of the agent's data directory"
+               : device.error;
   }
   return fmt::format(
       "interface {} belongs to another guest: its frames come from {}, and the VM's came from {}; "
@@ -303,9 +315,12 @@ void DeviceManager::publish_requests() {
   for (const auto& [vm_id, device] : devices_) {
     requests[vm_id] = device->request;
   }
+  const std::uint64_t publication = ++publication_count_;
   watcher_.value().set_requests(
-      std::move(requests),
-      std::bind_front(bind_to_loop(&DeviceManager::finish_publication), ++publication_count_));
+      std::move(requests), std::bind_front(bind_to_loop(&DeviceManager::finish_pass), publication),
+      [publication, on_saved = bind_to_loop(&DeviceManager::finish_save)](bool is_durable) {
+        on_saved({publication, is_durable});
+      });
 }
 
 void DeviceManager::apply_result(ReconcileResult result) {
@@ -366,6 +381,11 @@ void DeviceManager::apply_update(Device& device, InterfaceUpdate& update) {
   if (update.has_lost_guest && device.owner) {
     device.owner->is_confirmed = device.owner->has_ambiguous_pin = false;
   }
+  // The pin of a previous attachment. A resumed VM's FlowOwner tells whether it has had the NAT.
+  if (update.has_unsaved_pin && !device.request.is_resumed && device.awaited_publication == 0) {
+    set_awaited_publication(device, publication_count_ + 1);
+    schedule_publication(0s);
+  }
   if (update.port) {
     watch_port(device, std::move(update.port));
   }
@@ -407,6 +427,7 @@ void DeviceManager::set_owner(Device& device, const InterfaceUpdate& update) {
   if (std::exchange(owner.device_id, binding.device_id) != binding.device_id) {
     device.owner_time = get_monotonic_time();
   }
+  owner.has_unsaved_pin = device.awaited_publication != 0;
   owner.guest_id = binding.guest_id;
   owner.interface_tag = binding.interface_tag;
   owner.watch_index = binding.watch_index;
@@ -494,9 +515,18 @@ void DeviceManager::check_guests() {
 
 void DeviceManager::report_loss(Device& device) {
   take_guest_change(device);
+  discard_held_packets(device);
   device.is_reporting_loss = true;
   handlers_.on_loss(device.get_id());
   device.is_reporting_loss = false;
+}
+
+bool DeviceManager::has_bound_guest(const Device& device) {
+  const std::optional<Binding>& binding = device.request.binding;
+  if (binding && binding->watch_index != 0) {
+    return options_.guest_watcher->has_guest(binding->watch_index, binding->device_id);
+  }
+  return !binding || !tap_monitor_ || tap_monitor_->has_guest(*device.request.vm, *binding);
 }
 
 bool DeviceManager::has_watched_guest(const Device& device, const WriteGate*& gate) {
@@ -509,7 +539,7 @@ bool DeviceManager::has_watched_guest(const Device& device, const WriteGate*& ga
                                                    handlers_.finish_sends);
     return gate != nullptr;
   }
-  return !binding || !tap_monitor_ || tap_monitor_->has_guest(*device.request.vm, *binding);
+  return has_bound_guest(device);
 }
 
 // The VM may have been deleted, and its interface's name given to another tenant's VM.
@@ -547,6 +577,9 @@ bool DeviceManager::accept_guest(Device& device) {
   if (has_station_changed) {
     report_loss(device);
   }
+  if (is_guest_pinned(*device.request.vm) && device.request.guest_mac_address != mac_address) {
+    set_awaited_publication(device, publication_count_ + 1);
+  }
   if (device.owner && device.owner->has_ambiguous_pin != gateway.has_ambiguous_pin()) {
     device.owner->has_ambiguous_pin = gateway.has_ambiguous_pin();
     device.owner->mac_address = mac_address;
@@ -563,10 +596,6 @@ bool DeviceManager::accept_guest(Device& device) {
       device.owner->mac_address = mac_address;
       device.owner->previous_mac_address = {};
       save_owners();
-    }
-    if (is_guest_pinned(*device.request.vm)) {
-      device.awaited_publication = publication_count_ + 1;
-      release_timer_.set_timeout(kMaxHoldDuration);
     }
   }
   return !has_station_changed;  // The batch may mix the packets of both stations.
@@ -598,10 +627,10 @@ void DeviceManager::receive_packets(Device& device) {
   const auto packets = port.receive_packets();
   if (!accept_guest(device)) {
     counters_.other_guest_count += packets.size();
-  } else if (device.awaited_publication != 0 && !packets.empty()) {
+  } else if (!packets.empty() && must_hold_packets(device)) {
     hold_packets(device, packets);
   } else if (!packets.empty()) {
-    handlers_.on_packets(device.get_id(), packets);
+    submit_packets(device, packets);
   }
   if (port.is_deleted()) {
     device.packet_watcher.reset();  // The descriptor stays readable until its update arrives.
@@ -620,36 +649,105 @@ void DeviceManager::finish_tap_check(Device& device) {
   watch_packets(device);
 }
 
-void DeviceManager::finish_publication(std::uint64_t publication) {
+void DeviceManager::finish_pass(std::uint64_t publication) {
   for (const auto& [vm_id, device] : devices_) {
     if (device->tap_check_publication <= publication) {
       finish_tap_check(*device);
     }
   }
-  release_packets(publication);
+  release_packets();
 }
 
-// A crash could otherwise lose the record of a guest that has used its gateway.
+void DeviceManager::set_awaited_publication(Device& device, std::uint64_t publication) {
+  device.awaited_publication = publication;
+  device.has_save_failed = false;
+  if (device.owner) {
+    device.owner->has_unsaved_pin = publication != 0;
+  }
+  if (const std::optional<Binding>& binding = device.request.binding;
+      fast_path_ != nullptr && binding) {
+    fast_path_->set_forwarding(device.get_id(), allows_forwarding(*binding) && publication == 0);
+  }
+}
+
+void DeviceManager::finish_save(SaveResult result) {
+  bool has_saved_pin = false;
+  for (const auto& [vm_id, device] : devices_) {
+    if (device->awaited_publication == 0 || device->awaited_publication > result.publication) {
+      continue;
+    }
+    if (result.is_durable) {
+      set_awaited_publication(*device, 0);
+      has_saved_pin = true;
+    } else {
+      device->has_save_failed = true;
+      schedule_publication(kSaveRetryInterval);
+    }
+  }
+  if (has_saved_pin) {
+    save_owners();
+  }
+  release_packets();
+}
+
+// The packets of a new guest would leave on its predecessor's flows until a pass has ended those.
+// The check must follow the read. A power loss could lose the record of a guest that has used its
+// gateway.
+bool DeviceManager::must_hold_packets(const Device& device) {
+  return !has_bound_guest(device) || (device.awaited_publication != 0 && !device.has_save_failed);
+}
+
 void DeviceManager::hold_packets(Device& device, Packets packets) {
   for (const std::span<std::uint8_t> packet : packets) {
     device.held_packets.emplace_back(packet.begin(), packet.end());
   }
+  device.hold_deadline = get_monotonic_time() + kMaxHoldDuration;
   device.packet_watcher.reset();
+  release_timer_.set_timeout(kHoldPollInterval);
 }
 
-void DeviceManager::release_packets(std::uint64_t saved_publication) {
+void DeviceManager::discard_held_packets(Device& device) {
+  if (!device.held_packets.empty()) {
+    counters_.closed_count +=
+        std::exchange(device.held_packets, {}).size() + device.port->discard_queued();
+    watch_packets(device);
+  }
+}
+
+void DeviceManager::release_packets() {
   for (const auto& [vm_id, device] : devices_) {
-    if (device->awaited_publication > saved_publication) {
+    if (device->held_packets.empty()) {
       continue;
     }
-    device->awaited_publication = 0;
-    if (!device->held_packets.empty()) {
+    const bool has_timed_out = get_monotonic_time() >= device->hold_deadline;
+    device->has_save_failed |= has_timed_out && device->awaited_publication != 0;
+    if (!must_hold_packets(*device)) {
       auto packets = std::exchange(device->held_packets, {});
       watch_packets(*device);
-      handlers_.on_packets(vm_id,
-                           std::vector<std::span<std::uint8_t>>(packets.begin(), packets.end()));
+      submit_packets(*device, std::vector<std::span<std::uint8_t>>(packets.begin(), packets.end()));
+    } else if (has_timed_out) {
+      discard_held_packets(*device);
+    } else {
+      release_timer_.set_timeout(kHoldPollInterval);
     }
   }
+}
+
+void DeviceManager::submit_packets(Device& device, Packets packets) {
+  if (device.awaited_publication == 0) {
+    handlers_.on_packets(device.get_id(), packets);
+    return;
+  }
+  counters_.unsaved_guest_count += packets.size();
+  std::array<std::uint8_t, kMaxIcmpErrorLength> buffer;
+  for (const std::span<std::uint8_t> packet : packets) {
+    if (ParsedPacket parsed; parse_packet(packet, parsed) == ParseStatus::Ok) {
+      if (const auto reply = build_rejection(buffer, packet, parsed); !reply.empty()) {
+        queue_packet(device.get_id(), reply);
+      }
+    }
+  }
+  flush_packets();
 }
 
 }  // namespace blocknat::attachment

@@ -27,6 +27,8 @@ struct AttachmentCounters {
   std::uint64_t overflow_count = 0;
   /// Frames of a guest other than the VM's, or read in one batch with such frames.
   std::uint64_t other_guest_count = 0;
+  /// Packets that were refused because their guest's pin is not durable.
+  std::uint64_t unsaved_guest_count = 0;
   /// The kernel's counts for the VMs' interfaces, and for the underlay's, with their qdiscs.
   std::uint64_t vm_interface_drop_count = 0;
   std::uint64_t underlay_drop_count = 0;
@@ -116,11 +118,20 @@ class DeviceManager {
     std::optional<FlowOwner> owner;
     /// When this process learned of the owner's device.
     MonotonicTime owner_time;
-    /// A pinned guest's first packets, until the publication with this number is durable, or 0.
+    /// A batch for which must_hold_packets was true. The port is not read while there is one.
     std::vector<std::vector<std::uint8_t>> held_packets;
+    MonotonicTime hold_deadline;
+    /// The guest has no NAT until the publication with this number, which has its pin, is durable.
     std::uint64_t awaited_publication = 0;
+    /// That write has failed, or has taken until a `hold_deadline`.
+    bool has_save_failed = false;
     /// The port is not read until the pass after this publication shows whether its TAP is open.
     std::uint64_t tap_check_publication = 0;
+  };
+
+  struct SaveResult {
+    std::uint64_t publication = 0;
+    bool is_durable = false;
   };
 
   void schedule_publication(Duration delay);
@@ -133,6 +144,8 @@ class DeviceManager {
   void set_binding(Device& device, const Binding& binding);
   void set_owner(Device& device, const InterfaceUpdate& update);
   void save_owners();
+  /// Returns false if another guest may have the device of the binding.
+  bool has_bound_guest(const Device& device);
   /// Sets `gate` if the guest has a GuestWatch.
   bool has_watched_guest(const Device& device, const WriteGate*& gate);
   /// Applies what the port has learned of the guest. Returns false if the frames that were just
@@ -151,9 +164,15 @@ class DeviceManager {
   void watch_packets(Device& device);
   void receive_packets(Device& device);
   void finish_tap_check(Device& device);
-  void finish_publication(std::uint64_t publication);
+  void finish_pass(std::uint64_t publication);
+  void set_awaited_publication(Device& device, std::uint64_t publication);
+  void finish_save(SaveResult result);
+  bool must_hold_packets(const Device& device);
   void hold_packets(Device& device, Packets packets);
-  void release_packets(std::uint64_t saved_publication);
+  void discard_held_packets(Device& device);
+  void release_packets();
+  /// Passes `packets` to on_packets, or refuses them if the guest's pin is not durable.
+  void submit_packets(Device& device, Packets packets);
 
   EventLoop& loop_;
   ReconcilerOptions options_;
@@ -174,7 +193,7 @@ class DeviceManager {
   MonotonicTime publication_time_ = kNoDeadline;
   Timer publication_timer_{loop_, [this] { publish_requests(); }};
   std::uint64_t publication_count_ = 0;
-  Timer release_timer_{loop_, [this] { release_packets(UINT64_MAX); }};
+  Timer release_timer_{loop_, [this] { release_packets(); }};
   Timer guest_check_timer_{loop_, [this] { check_guests(); }};
   /// Expires with this object, so that a queued result is ignored.
   std::shared_ptr<DeviceManager*> self_ = std::make_shared<DeviceManager*>(this);

@@ -17,6 +17,7 @@ proto::FlowOwner export_owner(std::uint64_t vm_id, const FlowOwner& owner) {
   state.set_guest_link_index(owner.guest_link_index);
   state.set_is_confirmed(owner.is_confirmed);
   state.set_has_ambiguous_pin(owner.has_ambiguous_pin);
+  state.set_has_unsaved_pin(owner.has_unsaved_pin);
   return state;
 }
 
@@ -28,6 +29,7 @@ FlowOwner import_owner(const proto::FlowOwner& state) {
   owner.guest_link_index = state.guest_link_index();
   owner.is_confirmed = state.is_confirmed();
   owner.has_ambiguous_pin = state.has_ambiguous_pin();
+  owner.has_unsaved_pin = state.has_unsaved_pin();
   return owner;
 }
 

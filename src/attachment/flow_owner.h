@@ -17,6 +17,7 @@ struct FlowOwner {
   unsigned guest_link_index = 0;
   bool is_confirmed = false;
   bool has_ambiguous_pin = false;
+  bool has_unsaved_pin = false;
 };
 
 proto::FlowOwner export_owner(std::uint64_t vm_id, const FlowOwner& owner);

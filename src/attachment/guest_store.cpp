@@ -35,6 +35,13 @@ GuestRecord& GuestStore::ensure_record(VmId vm_id, const std::string& vm_name) {
   return record;
 }
 
+bool GuestStore::has_saved_address(VmId vm_id) const {
+  const auto record = records_.find(vm_id);
+  const auto saved = saved_records_.find(vm_id);
+  return record != records_.end() && saved != saved_records_.end() &&
+         record->second.guest_mac_address == saved->second.guest_mac_address;
+}
+
 void GuestStore::prune_records(const std::function<bool(VmId)>& is_declared) {
   std::size_t undeclared_count =
       std::ranges::count_if(records_, [&](const auto& entry) { return !is_declared(entry.first); });
@@ -48,7 +55,7 @@ void GuestStore::prune_records(const std::function<bool(VmId)>& is_declared) {
   }
 }
 
-void GuestStore::save_records(std::function<void()> on_saved) {
+void GuestStore::save_records(std::function<void(bool)> on_saved) {
   callbacks_.push_back(std::move(on_saved));
   start_write();
 }
@@ -57,11 +64,12 @@ void GuestStore::start_write() {
   if (writer_.get_pending_count() != 0) {
     return;
   }
-  auto run_callbacks = [callbacks = std::exchange(callbacks_, {})] {
-    std::ranges::for_each(callbacks, [](const auto& callback) { callback(); });
+  auto run_callbacks = [callbacks = std::exchange(callbacks_, {})](bool is_durable) {
+    std::ranges::for_each(callbacks, [&](const auto& callback) { callback(is_durable); });
   };
-  if (records_ == saved_records_) {
-    run_callbacks();
+  // A failed write may have replaced the file.
+  if (records_ == saved_records_ && !has_write_error_) {
+    run_callbacks(true);
     return;
   }
   writer_.submit_job([path = path_, text = format_guest_records(
@@ -73,7 +81,7 @@ void GuestStore::start_write() {
                          spdlog::error("cannot save the VMs' guests: {}", status.error().message);
                        }
                        has_write_error_ = !status;
-                       run_callbacks();
+                       run_callbacks(status.has_value());
                        if (!callbacks_.empty()) {
                          start_write();
                        }

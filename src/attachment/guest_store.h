@@ -16,12 +16,15 @@ class GuestStore {
 
   /// Returns a new record if the attachment has none.
   GuestRecord& ensure_record(VmId vm_id, const std::string& vm_name);
+  void erase_record(VmId vm_id) { records_.erase(vm_id); }
+  /// Returns whether the file has the record's `guest_mac_address`.
+  bool has_saved_address(VmId vm_id) const;
   /// Keeps the newest records of the other VMs too, because an agent can be without its
   /// configuration for a while.
   void prune_records(const std::function<bool(VmId)>& is_declared);
-  /// Writes the records if they have changed. `on_saved` runs when they are durable, or have failed
-  /// to be written, which the next call retries.
-  void save_records(std::function<void()> on_saved);
+  /// Writes the records if they have changed. `on_saved` gets true when they are durable, or false
+  /// after a failed write, which the next call retries.
+  void save_records(std::function<void(bool)> on_saved);
 
  private:
   void start_write();
@@ -30,7 +33,7 @@ class GuestStore {
   GuestRecords records_;
   GuestRecords saved_records_;
   /// The callbacks that wait for the next write to start.
-  std::vector<std::function<void()>> callbacks_;
+  std::vector<std::function<void(bool)>> callbacks_;
   bool has_write_error_ = false;
   WorkerThread writer_;
 };

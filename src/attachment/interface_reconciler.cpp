@@ -18,6 +18,17 @@ namespace {
 /// Keeps a VM behind the host's rules while a firewall deletes and loads them again.
 constexpr Duration kPolicyRetention = 3s;
 
+/// No attachment ID has the highest bit.
+VmId get_pin_record_id(const proto::Vm& vm) {
+  return VmId(vm.uid() | std::uint64_t{1} << 63U);
+}
+
+void copy_pin(const GuestRecord& source, GuestRecord& destination) {
+  destination.guest_mac_address = source.guest_mac_address;
+  destination.interface_mac_address = source.interface_mac_address;
+  destination.alternative_mac_addresses = source.alternative_mac_addresses;
+}
+
 bool is_same_outcome(const Result<Binding>& first, const Result<Binding>& second) {
   return first && second ? *first == *second
                          : !first && !second && first.error().message == second.error().message;
@@ -80,6 +91,7 @@ ReconcileResult InterfaceReconciler::reconcile_interfaces() {
     }
     release_gateway_ports(*policy);
     sample_drops(*links, *policy);
+    update_pin_records();
   } else {
     spdlog::debug("{}", policy.error().message);
   }
@@ -97,25 +109,25 @@ bool InterfaceReconciler::has_disarmed_watch() const {
 }
 
 void InterfaceReconciler::apply_requests(const VmRequests& requests) {
-  // A new gateway, address or next hop gives a VM a new attachment ID, but not a new guest.
-  std::map<std::pair<std::uint64_t, std::string>, GuestRecord> pinned_guests;
-  std::erase_if(vms_, [&](const auto& entry) {
-    const proto::Vm& vm = *entry.second.vm;
-    const auto request = requests.find(entry.first);
-    if (request == requests.end() && is_guest_pinned(vm)) {
-      pinned_guests[{vm.uid(), vm.interface()}] = get_guest(vm);
+  std::set<VmId> pin_record_ids;
+  for (const auto& [vm_id, request] : requests) {
+    if (is_guest_pinned(*request.vm)) {
+      pin_record_ids.insert(get_pin_record_id(*request.vm));
     }
+  }
+  std::erase_if(vms_, [&](const auto& entry) {
+    if (const VmId id = get_pin_record_id(*entry.second.vm); !pin_record_ids.contains(id)) {
+      guests_.erase_record(id);
+    }
+    const auto request = requests.find(entry.first);
     return request == requests.end() || request->second.vm != entry.second.vm;
   });
   for (const auto& [vm_id, request] : requests) {
     const proto::Vm& vm = *request.vm;
     GuestRecord& guest = get_guest(vm);
     if (!vms_.contains(vm_id)) {
-      if (const auto pinned = pinned_guests.find({vm.uid(), vm.interface()});
-          pinned != pinned_guests.end() && pinned->second.vm_name == vm.name()) {
-        guest.guest_mac_address = pinned->second.guest_mac_address;
-        guest.interface_mac_address = pinned->second.interface_mac_address;
-        guest.alternative_mac_addresses = pinned->second.alternative_mac_addresses;
+      if (is_guest_pinned(vm) && guest == GuestRecord{.vm_name = vm.name()}) {
+        copy_pin(get_pin_record(vm), guest);
       }
       add_vm(request);
     }
@@ -129,7 +141,22 @@ void InterfaceReconciler::apply_requests(const VmRequests& requests) {
       guest.alternative_mac_addresses = *request.alternative_mac_addresses;
     }
   }
-  guests_.prune_records([this](VmId vm_id) { return vms_.contains(vm_id); });
+  update_pin_records();
+  guests_.prune_records([&](VmId id) { return vms_.contains(id) || pin_record_ids.contains(id); });
+}
+
+GuestRecord& InterfaceReconciler::get_pin_record(const proto::Vm& vm) {
+  // Another interface changes the name, which resets the record.
+  return guests_.ensure_record(get_pin_record_id(vm),
+                               fmt::format("{}/{}", vm.name(), vm.interface()));
+}
+
+void InterfaceReconciler::update_pin_records() {
+  for (const auto& [vm_id, state] : vms_) {
+    if (is_guest_pinned(*state.vm)) {
+      copy_pin(get_guest(*state.vm), get_pin_record(*state.vm));
+    }
+  }
 }
 
 void InterfaceReconciler::add_vm(const VmRequest& request) {
@@ -363,12 +390,16 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
     guest.guest_mac_address = {};
   }
   const bool awaits_gateway_port = is_same_outcome(binding, make_forwarding_error(vm));
+  const bool has_unsaved_pin = is_guest_pinned(vm) && guest.guest_mac_address != MacAddress{} &&
+                               !guests_.has_saved_address(VmId(vm.attachment_id())) &&
+                               !guests_.has_saved_address(get_pin_record_id(vm));
   return InterfaceUpdate{state.vm,
                          std::move(binding),
                          std::move(port),
                          has_lost_guest,
                          guest.alternative_mac_addresses,
-                         awaits_gateway_port};
+                         awaits_gateway_port,
+                         has_unsaved_pin};
 }
 
 // A learned entry ages, after which the bridge floods, and moves to any port that uses its address.

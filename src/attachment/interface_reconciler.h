@@ -46,6 +46,8 @@ struct InterfaceUpdate {
   std::vector<MacAddress> alternative_mac_addresses;
   /// `binding` is an error only until the bridge forwards on the VM's gateway port.
   bool awaits_gateway_port = false;
+  /// The VM is pinned to a MAC address that no record on the disk has.
+  bool has_unsaved_pin = false;
 };
 
 struct ReconcileResult {
@@ -102,6 +104,10 @@ class InterfaceReconciler {
   GuestRecord& get_guest(const proto::Vm& vm) {
     return guests_.ensure_record(VmId(vm.attachment_id()), vm.name());
   }
+  /// Returns the copy of a pinned VM's record that outlasts its attachment ID. A new gateway,
+  /// address or next hop changes that ID, but not the guest.
+  GuestRecord& get_pin_record(const proto::Vm& vm);
+  void update_pin_records();
   /// Returns whether `binding` leads to the guest that owns the VM's flows.
   bool keeps_guest(const VmState& state, const Binding& binding);
   void add_vm(const VmRequest& request);

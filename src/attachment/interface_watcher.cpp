@@ -51,12 +51,14 @@ InterfaceWatcher::~InterfaceWatcher() {
   loop_.post([this] { loop_.stop(); });
 }
 
-void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> on_saved) {
-  loop_.post([this, requests = std::move(requests), on_saved = std::move(on_saved)] {
+void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> on_pass,
+                                    std::function<void(bool)> on_saved) {
+  loop_.post([this, requests = std::move(requests), on_pass = std::move(on_pass),
+              on_saved = std::move(on_saved)] {
     reconciler_.value().apply_requests(requests);
-    guests_.value().save_records([] {});  // The pass can wait long for the RTNL lock.
+    guests_.value().save_records(on_saved);  // The pass can wait long for the RTNL lock.
     has_requests_ = true;
-    save_callbacks_.push_back(on_saved);
+    pass_callbacks_.push_back(on_pass);
     schedule_pass();
   });
 }
@@ -92,9 +94,10 @@ void InterfaceWatcher::run_pass() {
   ReconcileResult result = reconciler_.value().reconcile_interfaces();
   const Duration delay = result.needs_retry ? kRetryInterval : kPollInterval;
   on_result_(std::move(result));
-  guests_.value().save_records([callbacks = std::exchange(save_callbacks_, {})] {
-    std::ranges::for_each(callbacks, [](const auto& callback) { callback(); });
-  });
+  for (const std::function<void()>& callback : std::exchange(pass_callbacks_, {})) {
+    callback();
+  }
+  guests_.value().save_records([](bool /*is_durable*/) {});
   earliest_pass_time_ = get_monotonic_time() + kMinPassGap;
   pass_timer_.set_timeout(delay);
 }

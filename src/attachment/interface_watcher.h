@@ -27,8 +27,10 @@ class InterfaceWatcher {
                    std::function<void(ReconcileResult)> on_result);
   ~InterfaceWatcher();
 
-  /// Replaces the declared VMs. `on_saved` runs on the other thread once their guests are durable.
-  void set_requests(VmRequests requests, std::function<void()> on_saved);
+  /// Replaces the declared VMs. The other thread calls `on_pass` after the result of the next
+  /// pass, and passes `on_saved` to GuestStore::save_records.
+  void set_requests(VmRequests requests, std::function<void()> on_pass,
+                    std::function<void(bool)> on_saved);
 
  private:
   struct Subscription {
@@ -47,7 +49,7 @@ class InterfaceWatcher {
   std::optional<GuestStore> guests_;
   std::optional<InterfaceReconciler> reconciler_;
   bool has_requests_ = false;
-  std::vector<std::function<void()>> save_callbacks_;
+  std::vector<std::function<void()>> pass_callbacks_;
   std::list<Subscription> subscriptions_;
   MonotonicTime earliest_pass_time_;
   Timer pass_timer_{loop_, [this] { run_pass(); }};

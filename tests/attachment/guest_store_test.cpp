@@ -50,7 +50,10 @@ TEST(GuestStoreTest, KeepsDeclaredAndRecentRecordsAcrossRestarts) {
     store.ensure_record(VmId(id), "web").guest_mac_address = kGuestAddress;
   }
   store.prune_records([](VmId vm_id) { return vm_id == VmId(1); });
-  store.save_records([&] { loop.stop(); });
+  store.save_records([&](bool is_durable) {
+    EXPECT_TRUE(is_durable);
+    loop.stop();
+  });
   loop.run();
 
   GuestStore successor(loop, path);

@@ -218,6 +218,15 @@ void AgentFastPath::refresh_vm(VmId vm_id) {
   }
 }
 
+void AgentFastPath::set_forwarding(VmId vm_id, bool may_forward) {
+  if (const auto entry = vms_.find(vm_id); entry != vms_.end()) {
+    entry->second.attachment.may_forward = may_forward;
+    if (!is_same_mac_address(ports_[entry->second.vm_index].interface.ethernet.destination, {})) {
+      refresh_vm(vm_id);
+    }
+  }
+}
+
 void AgentFastPath::set_daemon_deadline(MonotonicTime deadline) {
   flow::store_shared(settings_.daemon_deadline_ns, deadline.time_since_epoch().count());
 }

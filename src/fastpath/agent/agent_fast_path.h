@@ -67,6 +67,8 @@ class AgentFastPath {
   bool take_guest_change(VmId vm_id);
   /// Applies the MAC address that the VM's gateway has learned.
   void refresh_vm(VmId vm_id);
+  /// Sets VmAttachment::may_forward. A port without a MAC address gets none before refresh_vm.
+  void set_forwarding(VmId vm_id, bool may_forward);
 
   BorderRoutes& get_border_routes() { return border_routes_; }
   void set_host_id(HostId host_id) { settings_.host_id = host_id.get_value(); }

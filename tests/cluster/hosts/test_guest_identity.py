@@ -1,13 +1,15 @@
 """A manifest that names vnetN keeps a VM bound to its guest when another guest gets that name."""
 
+import errno
 import socket
+import subprocess
 
 import pytest
 
 from attachments import (FAST_PATH_MODES, PUBLIC_ADDRESSES, UdpFlow, declare_vm, get_link, run_ip_commands,
                          start_region, wait_for_guest)
 from dev_cluster import wait_until
-from known_bugs import assert_fixed, mark_known_bug
+from tcp_pairs import SERVER_ADDRESS
 
 ETH_P_IP = 0x0800
 GUEST_NAMES = ("shop", "lab")
@@ -60,35 +62,82 @@ def get_guests_path(cluster):
     return next(cluster.directory.rglob("host-0/**/agent.lock")).parent / "guests"
 
 
-def wait_for_saved_guests(cluster):
-    """A disk that takes over 0.5 s has them only after their first packets have passed."""
-    path = get_guests_path(cluster)
-    addresses = [get_link(cluster, name, "eth0")["address"].replace(":", "") for name in GUEST_NAMES]
-    wait_until(lambda: path.exists() and all(address in path.read_text() for address in addresses))
+def assert_unsaved_guest_is_refused(cluster):
+    def is_reset():
+        with cluster.create_socket("shop") as client:
+            client.settimeout(1)
+            result = client.connect_ex(server.getsockname())
+        assert result != 0, "the guest has connected"
+        return result == errno.ECONNREFUSED and cluster.get_metric(
+            "host-0", "blocknat_agent_refusals_total", reason="unsaved_guest") > 0
+
+    with cluster.create_socket("internet") as server:
+        server.bind((SERVER_ADDRESS, 0))
+        server.listen()
+        wait_until(is_reset)
+        assert not UdpFlow(cluster, cluster.create_socket("shop", socket.SOCK_DGRAM)).passes_request()
 
 
-@mark_known_bug("N139", "a guest uses the NAT although its address could not be saved")
-def test_guest_whose_address_was_not_saved_is_not_replaced_in_a_reboot(create_cluster):
-    cluster = start_region(create_cluster(), "off")
+def declare_shop_vm(cluster, gateway="shop"):
+    declare_vm(cluster, "shop", "10.0.0.5", "vnet0", gateway=gateway)
+    wait_until(lambda: "default" in cluster.run_in("shop", "ip", "route", check=False).stdout)
+
+
+@pytest.mark.parametrize("fast_path", FAST_PATH_MODES)
+def test_guest_is_refused_until_its_address_is_saved(create_cluster, fast_path):
+    cluster = start_region(create_cluster(), fast_path)
     get_guests_path(cluster).mkdir()
-    for index, name in enumerate(GUEST_NAMES):
-        declare_vm(cluster, name, "10.0.0.5", f"vnet{index}", gateway=name)
-        wait_until(lambda: "default" in cluster.run_in(name, "ip", "route", check=False).stdout)
+    declare_shop_vm(cluster)
+    assert_unsaved_guest_is_refused(cluster)
+    wait_until(lambda: "has saved its MAC address" in cluster.run_cli("diagnose", "vm", "shop", check=False).stdout)
+
+    run_ip_commands(cluster, "host-0", "link set vnet0 mtu 1400")  # The fast path is attached again.
+    assert_unsaved_guest_is_refused(cluster)
+    cluster.run_cli("dev", "kill", "host-0")
+    cluster.run_cli("dev", "start", "host-0")
+    assert_unsaved_guest_is_refused(cluster)
+    declare_shop_vm(cluster, gateway="lab")
+    assert_unsaved_guest_is_refused(cluster)
+
+    get_guests_path(cluster).rmdir()
+    UdpFlow.open(cluster, "shop")
+    assert get_link(cluster, "shop", "eth0")["address"].replace(":", "") in get_guests_path(cluster).read_text()
+
+
+def test_guest_is_refused_while_the_disk_is_stalled(create_cluster):
+    cluster = start_region(create_cluster(), "auto")
+    with subprocess.Popen(["strace", "-f", "-p", str(cluster.get_nodes()["host-0"]["pid"]), "-o", "/dev/null",
+                           "-P", f"{get_guests_path(cluster)}.tmp", "--trace=fsync,fdatasync",
+                           "--inject=fsync,fdatasync:delay_enter=600s"], stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert any("attached" in line for line in tracer.stderr)
+            declare_shop_vm(cluster)
+            assert_unsaved_guest_is_refused(cluster)
+        finally:
+            tracer.kill()
+
+    UdpFlow.open(cluster, "shop")
+
+
+@pytest.mark.parametrize("cluster", FAST_PATH_MODES[1:], indirect=True)
+def test_pin_survives_a_power_loss_before_a_new_gateway_is_saved(cluster):
     assert_guests_use_their_gateways(cluster)
+    path = get_guests_path(cluster)
+    previous_records = path.read_text()
+    declare_shop_vm(cluster, gateway="lab")
+    declare_vm(cluster, "later", "10.0.0.7", "port7")
+    wait_until(lambda: b"port7" in path.with_name("declaration").read_bytes())
 
     cluster.run_cli("dev", "power-off", "host-0")
+    path.write_text(previous_records)
     boot_guests(cluster, {"lab": "vnet0", "shop": "vnet1"})
     cluster.run_cli("dev", "start", "host-0")
 
-    flow = UdpFlow(cluster, cluster.create_socket("shop", socket.SOCK_DGRAM))
-    wait_until(lambda: flow.passes_request() or cluster.get_metric(
-        "host-0", "blocknat_agent_drops_total", reason="other_guest"))
-    assert_fixed(not flow.passes_request(), f"guest shop left through {flow.public_endpoint}")
+    assert_both_guests_are_refused(cluster)
 
 
 def test_guests_that_swap_names_in_a_reboot_are_refused(cluster):
     assert_guests_use_their_gateways(cluster)
-    wait_for_saved_guests(cluster)
 
     cluster.run_cli("dev", "power-off", "host-0")
     boot_guests(cluster, {"lab": "vnet0", "shop": "vnet1"})

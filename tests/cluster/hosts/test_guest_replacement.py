@@ -311,9 +311,7 @@ class TapFlow:
     def __init__(self, cluster, tap):
         self.server = cluster.create_socket("internet", socket.SOCK_DGRAM)
         self.server.bind((SERVER_ADDRESS, 0))
-        self.request = bytes(
-            Ether(src=FIRST_MAC_ADDRESS, dst="02:62:0a:00:00:05") / IP(src="10.0.0.5", dst=SERVER_ADDRESS)
-            / UDP(sport=5000, dport=self.server.getsockname()[1]) / b"request")
+        self.request = self.build_request(b"request")
 
         def passes_both():
             tap.write(self.request)
@@ -322,6 +320,10 @@ class TapFlow:
 
         wait_until(passes_both)
         wait_for_fast_path(cluster, passes_both)
+
+    def build_request(self, payload):
+        return bytes(Ether(src=FIRST_MAC_ADDRESS, dst="02:62:0a:00:00:05") / IP(src="10.0.0.5", dst=SERVER_ADDRESS)
+                     / UDP(sport=5000, dport=self.server.getsockname()[1]) / payload)
 
     def passes_reply(self, tap):
         """Returns whether a reply arrives now, or one has arrived before."""
@@ -352,20 +354,23 @@ def test_next_process_on_a_persistent_tap_gets_no_reply(cluster, agent_state):
         assert not flow.passes_reply(second_tap)
 
 
-@mark_known_bug("N142", "requests leave on the previous process's flows until the agent's next pass", is_race=True)
-@on_one_path
+def delay_interface_passes(cluster):
+    """Stops each pass of the agent over the interfaces before it has a result."""
+    return trace_agent(cluster, "-o", "/dev/null", "-P", "/proc/sys/net/bridge/bridge-nf-call-iptables",
+                       "--trace=openat", "--inject=openat:delay_enter=600s")
+
+
 def test_next_process_on_a_persistent_tap_sends_on_no_previous_flow(cluster):
     declare_persistent_tap(cluster)
     with open_tap(cluster) as first_tap:
         flow = TapFlow(cluster, first_tap)
-        while receive_token(flow.server, b"request", timeout=0.3):
-            pass
 
-        with reopen_tap(cluster, first_tap) as second_tap:
-            second_tap.write(flow.request)
-            endpoint = receive_token(flow.server, b"request", timeout=1)
+        with delay_interface_passes(cluster), reopen_tap(cluster, first_tap) as second_tap:
+            second_tap.write(flow.build_request(b"next request"))
+            assert receive_token(flow.server, b"next request", timeout=1) is None
 
-    assert_fixed(endpoint != flow.public_endpoint, f"both processes sent from {endpoint}")
+    with open_tap(cluster) as tap:
+        TapFlow(cluster, tap)
 
 
 def fill_qdisc(cluster, tap):
