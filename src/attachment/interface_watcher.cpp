@@ -44,6 +44,14 @@ InterfaceWatcher::InterfaceWatcher(const ReconcilerOptions& options,
           return read_bridge_entry_loss(descriptor) || reconciler_.value().has_disarmed_watch();
         });
         subscribe(1U << (NFNLGRP_NFTABLES - 1U), NETLINK_NETFILTER);
+        if (options.guest_watcher) {
+          if (const Status status =
+                  options.guest_watcher->watch_veth_peers(subscribe(RTMGRP_LINK, NETLINK_ROUTE));
+              !status) {
+            spdlog::warn("replies can follow a veth's peer to another namespace: {}",
+                         status.error().message);
+          }
+        }
         loop_.run();
       }) {}
 
@@ -63,12 +71,12 @@ void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> o
   });
 }
 
-void InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
-                                 const std::function<bool(int)>& needs_pass) {
+int InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
+                                const std::function<bool(int)>& needs_pass) {
   Result<FileDescriptor> socket = open_routing_notifications(groups, protocol);
   if (!socket) {
     spdlog::warn("{}; changes are found by polling", socket.error().message);
-    return;
+    return -1;
   }
   const int descriptor = socket->get();
   Subscription& subscription = subscriptions_.emplace_back();
@@ -81,6 +89,7 @@ void InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
       schedule_pass();
     }
   });
+  return descriptor;
 }
 
 void InterfaceWatcher::schedule_pass() {

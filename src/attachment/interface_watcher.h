@@ -39,8 +39,9 @@ class InterfaceWatcher {
   };
 
   /// `needs_pass` reads the notifications from its argument. If it is empty, each starts a pass.
-  void subscribe(std::uint32_t groups, int protocol,
-                 const std::function<bool(int)>& needs_pass = {});
+  /// Returns the socket's descriptor, or -1.
+  int subscribe(std::uint32_t groups, int protocol,
+                const std::function<bool(int)>& needs_pass = {});
   void schedule_pass();
   void run_pass();
 

@@ -12,6 +12,7 @@
 #include "io/device/virtual_links.h"
 #include "io/entropy.h"
 #include "io/file.h"
+#include "io/socket.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -82,6 +83,25 @@ GuestWatcher::GuestWatcher(PinDirectory pins, const AgentMapSet& maps)
       watch_map_(maps.guest_watches),
       watches_(watch_map_.get_elements<GuestWatch>()) {}
 
+Status GuestWatcher::ensure_programs() {
+  if (!programs_) {
+    programs_ = attach_programs();
+  }
+  return *programs_ ? Status() : tl::make_unexpected(programs_->error());
+}
+
+Status GuestWatcher::watch_veth_peers(int link_socket) {
+  BLOCKNAT_RETURN_IF_ERROR(ensure_programs());
+  BpfObject& programs = programs_.value().value();
+  if (!set_socket_option(link_socket, SOL_SOCKET, SO_ATTACH_BPF,
+                         programs.get_program_descriptor("watch_veth_peers")) ||
+      !set_socket_option(link_socket, SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, 1)) {
+    return make_system_error("cannot filter the link notifications of other namespaces");
+  }
+  veth_keys_ = programs.get_array<std::uint64_t>("veth_keys");
+  return {};
+}
+
 Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const Link* own_tap) {
   if (is_guest_tap) {
     BLOCKNAT_RETURN_IF_ERROR(check_neighbor_eviction(link));
@@ -98,16 +118,17 @@ Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const 
       bridge_index = 0;
     }
   }
+  bool is_new_peer = false;
+  if (!veth_keys_.empty()) {
+    const std::uint64_t key = link.peer_index != 0 ? make_veth_key(link.index, link.peer_index) : 0;
+    is_new_peer = veth_keys_[watch_index] != key;
+    flow::store_shared(veth_keys_[watch_index], key);
+  }
   if (is_armed(watch_index) && covers_bridge(watches_[watch_index], own_tap)) {
-    return false;
+    return is_new_peer;
   }
   bridge_index = 0;
-  if (!programs_) {
-    programs_ = attach_programs();
-  }
-  if (!*programs_) {
-    return tl::make_unexpected(programs_->error());
-  }
+  BLOCKNAT_RETURN_IF_ERROR(ensure_programs());
   // A port ID is unique only in its network namespace, and the kernel's first choice is the PID.
   const std::uint32_t port_id = static_cast<std::uint32_t>(generate_nonce()) | 1U << 31U;
   GuestWatchRequest& request = (*programs_)->get_array<GuestWatchRequest>("watch_request").front();

@@ -22,14 +22,20 @@ namespace blocknat::fastpath {
 /// A guest's port behind a TAP of the agent is also watched through their bridge. Both get a static
 /// forwarding entry, which Linux deletes when the port leaves the bridge.
 ///
+/// The peer of a veth is watched through a socket's filter, and so only while this process exists.
+///
 /// Only has_guest and open_write_gate may be called from a second thread. The others may block.
 class GuestWatcher {
  public:
   GuestWatcher(PinDirectory pins, const AgentMapSet& maps);
 
-  /// Returns true if the watch of `link` was disarmed: the caller must then query the link again
-  /// before confirm_guest. `is_guest_tap` selects whether a loss of the carrier disarms it.
-  /// `own_tap` is the agent's TAP on the bridge of `link`, which may be `link` itself, or null.
+  /// Makes a veth's watch disarm when its peer changes its namespace, which also makes
+  /// `link_socket` readable. That socket is for RTMGRP_LINK. Call this before arm_watch.
+  Status watch_veth_peers(int link_socket);
+  /// Returns true if the watch of `link` was disarmed or had another peer: the caller must then
+  /// query the link again before confirm_guest. `is_guest_tap` selects whether a loss of the
+  /// carrier disarms it. `own_tap` is the agent's TAP on the bridge of `link`, which may be `link`
+  /// itself, or null.
   Result<bool> arm_watch(const Link& link, bool is_guest_tap, const Link* own_tap);
   /// Stores `device_id`, which identifies the guest at the query of `link`, if the watch is still
   /// armed. Returns the watch's index, or 0 if `link` has none.
@@ -53,13 +59,16 @@ class GuestWatcher {
  private:
   /// Returns the index of the interface's watch, or 0 if all are in use. A new watch is disarmed.
   std::uint32_t ensure_watch(unsigned interface_index);
+  Status ensure_programs();
   Result<BpfObject> attach_programs();
   Status register_bridge(const Link& guest_port, const Link& own_tap, std::uint32_t watch_index);
 
   PinDirectory pins_;
   BpfMap watch_map_;
   std::span<GuestWatch> watches_;
-  /// Empty until a watch has to be armed.
+  /// Empty unless watch_veth_peers has succeeded. It is indexed like `watches_`.
+  std::span<std::uint64_t> veth_keys_;
+  /// Empty until ensure_programs.
   std::optional<Result<BpfObject>> programs_;
   FileDescriptor arming_link_;
   bool has_bridge_link_ = false;

@@ -29,6 +29,11 @@ struct GuestWatch {
   uint32_t bridge_index;
 };
 
+/// Identifies the veth of a watch by the interface indexes of both ends. It is not 0.
+constexpr uint64_t make_veth_key(uint32_t interface_index, uint32_t peer_index) {
+  return uint64_t{interface_index} << 32U | peer_index;
+}
+
 /// The netlink request with which the daemon is adding a watch's neighbor entry.
 struct alignas(8) GuestWatchRequest {
   /// Of the daemon's netlink socket, or 0 without a request.

@@ -57,6 +57,7 @@ Link parse_link(const nlmsghdr* message) {
   link.tag = read_value<std::array<std::uint32_t, IPV4_DEVCONF_TAG>>(
                  find_nested_attribute(ipv4, IFLA_INET_CONF))
                  .back();
+  link.peer_index = link.kind == "veth" ? read_value<std::uint32_t>(find(IFLA_LINK)) : 0;
   link.has_remote_peer = link.kind == "veth" && find(IFLA_LINK_NETNSID) != nullptr;
   if (link.has_remote_peer) {
     link.peer_namespace_id = read_value<std::uint32_t>(find(IFLA_LINK_NETNSID));

@@ -27,6 +27,8 @@ struct Link {
   bool has_remote_peer = false;
   /// That namespace's ID in this one.
   std::uint32_t peer_namespace_id = 0;
+  /// Of a veth's peer, in the peer's namespace, or 0.
+  unsigned peer_index = 0;
   bool has_carrier = false;
   std::uint32_t carrier_loss_count = 0;
   std::uint64_t receive_drop_count = 0;

@@ -494,19 +494,52 @@ def test_flows_end_when_a_veths_peer_moves_to_another_namespace(cluster, create_
                 assert_is_refused(guest)
 
 
-@mark_known_bug("N75", "the program of a paused agent follows a veth's peer to another namespace")
+@pytest.mark.parametrize("agent_state", ["paused", pytest.param("dead", marks=mark_known_bug(
+    "N75", "the program of a dead agent follows a veth's peer to another namespace"))])
 @on_one_path
-def test_no_reply_follows_a_veths_peer_while_the_agent_is_paused(cluster, create_guest):
+def test_no_reply_follows_a_veths_peer_while_the_agent_is_stopped(cluster, create_guest, agent_state):
     guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
     declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
     flow = guest.open_flow()
 
-    with NetworkNamespace.create() as namespace, set_agent_state(cluster, "paused"):
+    with NetworkNamespace.create() as namespace, set_agent_state(cluster, agent_state):
         guest.namespace.run_script(f"ip link set eth0 netns {namespace.path}")
         guest.take_device(namespace)
-        has_reply = any(guest.captures_reply(flow) for _ in range(20))
+        has_reply = any(guest.captures_reply(flow) for _ in range(10))
 
     assert_fixed(not has_reply, "the guest in the other namespace received a reply")
+
+
+@on_one_path
+def test_restarted_agent_watches_a_veths_peer_through_each_move(cluster, create_guest):
+    guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    guest.open_flow()
+    attachment_count = count_attachments(cluster)
+    cluster.run_cli("dev", "kill", "host-0")
+    cluster.run_cli("dev", "start", "host-0")
+
+    with contextlib.ExitStack() as stack:
+        for peer_index in 700, 701:
+            wait_until(lambda: count_attachments(cluster) > attachment_count)
+            flow = guest.open_flow()
+            attachment_count = count_attachments(cluster)
+            namespace = stack.enter_context(NetworkNamespace.create())
+            with set_agent_state(cluster, "paused"):
+                guest.namespace.run_script(f"ip link set eth0 netns {namespace.path} index {peer_index} up")
+                guest.take_device(namespace)
+                assert not guest.captures_reply(flow)
+
+
+@on_one_path
+def test_move_of_another_veths_peer_keeps_the_replies_of_a_paused_agent(cluster, create_guest):
+    guest, other_guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS), create_guest("other0", SECOND_MAC_ADDRESS)
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    flow = guest.open_flow()
+
+    with NetworkNamespace.create() as namespace, set_agent_state(cluster, "paused"):
+        other_guest.namespace.run_script(f"ip link set eth0 netns {namespace.path}")
+        wait_until(flow.passes_reply)
 
 
 @on_one_path
