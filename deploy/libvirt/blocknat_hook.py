@@ -331,7 +331,7 @@ class HostReconciler:
 
     def update_declarations(self, guests: list[Guest], declared: list[Resource], devices: Devices) -> bool:
         """Returns whether they were right already."""
-        by_label = {vm["interface"]: vm for vm in declared}
+        by_label = self.track_declarations(guests, declared)
         by_name = {vm["name"]: vm for vm in declared if not vm["interface"].startswith(LABEL_PREFIX)}
         current_vms = {guest: by_label.get(guest.label) or next(
             (vm for vm in by_name.values() if guest.is_declared_by_legacy_hook(vm)), None) for guest in guests}
@@ -355,6 +355,23 @@ class HostReconciler:
                 else:
                     self.declarations.create_vm(guest)
         return not stale_vms and not outdated_vms
+
+    def track_declarations(self, guests: list[Guest], declared: list[Resource]) -> dict[str, Resource]:
+        """Returns each guest's VM by its label, also if someone else has changed the VM's interface."""
+        path = self.config.run_directory / "declarations.json"
+        try:
+            identities = json.loads(path.read_text())
+        except (OSError, ValueError):
+            identities = {}
+        labels = {guest.label for guest in guests}
+        vms = {label: vm for label in labels for vm in declared
+               if identities.get(label) == [vm["name"], vm["uid"]] and vm["interface"] not in labels}
+        vms |= {vm["interface"]: vm for vm in declared if vm["interface"] in labels}
+        with contextlib.suppress(OSError):  # A changed VM then stays as it is.
+            staging_path = path.with_suffix(".tmp")
+            staging_path.write_text(json.dumps({label: [vm["name"], vm["uid"]] for label, vm in vms.items()}))
+            staging_path.replace(path)
+        return vms
 
     def has_released_guest(self, vm: Resource) -> bool:
         """Returns whether the hook of 0.1.0 declared `vm` for a guest that has ended."""

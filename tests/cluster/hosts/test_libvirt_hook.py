@@ -228,6 +228,26 @@ def test_hook_removes_a_prefix_that_someone_else_has_added(start_hypervisors, cr
     wait_until(lambda: not get_vm().get("additional_prefixes"))
 
 
+def test_hook_restores_an_interface_that_someone_else_has_changed(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    guest = create_guest("web", "shop")
+    hypervisor.start_guest(guest, "vnet0")
+    guest.assert_uses_own_gateway(cluster)
+    for _ in range(2):  # The scan after the one that declares a VM lists it.
+        hypervisor.wait_for_scan()
+    [vm] = cluster.get_json("get", "vms")["vms"]
+
+    cluster.apply_manifest(vms=[{**vm, "interface": "port7"}])
+    hypervisor.start_guest(create_guest("other", "lab"), "vnet1")  # The hook verifies every declaration.
+
+    def list_owners():
+        return [(other["name"], other["uid"]) for other in cluster.get_json("get", "vms")["vms"]
+                if other["interface"] == vm["interface"]]
+
+    assert wait_until(list_owners) == [("web", vm["uid"])]
+    guest.assert_uses_own_gateway(cluster)
+
+
 def test_invalid_metadata_keeps_the_vm_of_a_running_guest(start_hypervisors, create_guest):
     cluster, hypervisor, _ = start_hypervisors()
     guest = create_guest("web", "shop")
