@@ -50,6 +50,32 @@ auto make_forwarding_error(const proto::Vm& vm) {
   return make_error("the gateway port of interface {} does not forward yet", vm.interface());
 }
 
+/// Linux can keep a qdisc's backlog when a TAP is closed, and nothing after the qdisc can check the
+/// guest (P1). A TAP never stops its queue, so only a qdisc that delays packets has a backlog.
+Status check_guest_disciplines(const proto::Vm& vm, const Link& guest_link,
+                               const HostPolicy& policy) {
+  constexpr auto kWorkConservingKinds =
+      std::to_array<std::string_view>({"bfifo", "codel", "fq_codel", "mq", "multiq", "noqueue",
+                                       "pfifo", "pfifo_fast", "pfifo_head_drop", "prio", "sfq"});
+  if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
+    return {};
+  }
+  for (const QueueingDiscipline& discipline : policy.get_disciplines(guest_link.index)) {
+    if (discipline.parent == TC_H_INGRESS || discipline.handle == 0 ||
+        std::ranges::count(kWorkConservingKinds, discipline.kind) != 0) {
+      continue;
+    }
+    if (!guest_link.has_carrier) {
+      std::ignore = sync_link_state(guest_link.index);  // Discards the backlog from before.
+    }
+    return make_error(
+        "the qdisc {} of the persistent TAP {} could pass replies to its next process; use a "
+        "policer instead, or let the guest's process create the TAP",
+        discipline.kind, guest_link.name);
+  }
+  return {};
+}
+
 /// The requests in a qdisc of the agent's TAP would open flows whose replies reach the next guest.
 void discard_previous_requests(const InterfaceUpdate& update, const LinkTable& links,
                                const HostPolicy& policy) {
@@ -238,6 +264,7 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
                      ? merge_policies(state.policy, current_policy)
                      : current_policy;
   const Link& guest_link = find_guest_link(vm, link->index, links);
+  BLOCKNAT_RETURN_IF_ERROR(check_guest_disciplines(vm, guest_link, policy));
   Binding binding = make_binding(vm, *link, guest_link);
   if (state.binding && state.binding->guest_id == 0 &&
       state.binding->interface_index == binding.interface_index &&
@@ -368,10 +395,6 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
   });
   if (!port && is_same_outcome(binding, state.binding)) {
     return std::nullopt;
-  }
-  if (binding && binding->is_tap_closed) {
-    // This empties the TAP's qdisc, which would otherwise send its backlog to the next process.
-    std::ignore = sync_link_state(binding->guest_link_index);
   }
   if (binding) {
     spdlog::info("vm={} attached to interface={} path={}", vm.name(), vm.interface(),

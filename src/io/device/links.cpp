@@ -21,6 +21,11 @@ void parse_link_info(const nlattr* info, Link& link) {
     link.is_forwarding = read_value<std::uint8_t>(find_nested_attribute(port, IFLA_BRPORT_STATE)) ==
                          BR_STATE_FORWARDING;
   }
+  if (link.kind == "tun") {
+    const nlattr* options = find_nested_attribute(info, IFLA_INFO_DATA);
+    link.is_persistent =
+        read_value<std::uint8_t>(find_nested_attribute(options, IFLA_TUN_PERSIST)) != 0;
+  }
   if (link.kind == "bridge") {
     const auto read_option = [options = find_nested_attribute(info, IFLA_INFO_DATA)](int type) {
       return read_value<std::uint8_t>(find_nested_attribute(options, type)) != 0;

@@ -29,6 +29,8 @@ struct Link {
   std::uint32_t peer_namespace_id = 0;
   /// Of a veth's peer, in the peer's namespace, or 0.
   unsigned peer_index = 0;
+  /// A TUN or TAP device that outlasts its process.
+  bool is_persistent = false;
   bool has_carrier = false;
   std::uint32_t carrier_loss_count = 0;
   std::uint64_t receive_drop_count = 0;

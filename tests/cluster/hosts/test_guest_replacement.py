@@ -373,10 +373,13 @@ def test_next_process_on_a_persistent_tap_sends_on_no_previous_flow(cluster):
         TapFlow(cluster, tap)
 
 
-def fill_qdisc(cluster, tap):
-    """Leaves 40 s of replies in a new qdisc of INTERFACE."""
-    flow = TapFlow(cluster, tap)
-    cluster.run_in("host-0", *f"tc qdisc add dev {INTERFACE} root tbf rate 80kbit burst 2kb limit 1mb".split())
+def add_bandwidth_limit(cluster):
+    cluster.run_in("host-0", *f"tc qdisc replace dev {INTERFACE} root tbf rate 80kbit burst 2kb limit 1mb".split())
+
+
+def fill_qdisc(cluster, flow):
+    """Leaves 40 s of replies in a new qdisc of INTERFACE. The agent must be paused."""
+    add_bandwidth_limit(cluster)
 
     def has_backlog():
         for _ in range(100):
@@ -397,29 +400,61 @@ def reopen_tap(cluster, tap):
     return open_tap(cluster)
 
 
+def wait_for_qdisc_refusal(cluster):
+    wait_until(lambda: "the qdisc tbf of the persistent TAP" in cluster.run_cli(
+        "diagnose", "vm", "web", check=False).stdout)
+
+
+def test_persistent_tap_has_no_nat_while_its_qdisc_can_delay_replies(cluster):
+    declare_persistent_tap(cluster)
+    cluster.run_in("host-0", *f"tc qdisc add dev {INTERFACE} root pfifo".split())
+    with open_tap(cluster) as tap:
+        flow = TapFlow(cluster, tap)
+
+        add_bandwidth_limit(cluster)
+
+        wait_for_qdisc_refusal(cluster)
+        assert cluster.get_metric("host-0", "blocknat_agent_unattached_vms") == 1
+        assert not flow.passes_reply(tap)
+        cluster.run_in("host-0", *f"tc qdisc delete dev {INTERFACE} root".split())
+        TapFlow(cluster, tap)
+
+
+@on_one_path
+def test_tap_that_ends_with_its_process_keeps_the_nat_behind_a_qdisc(cluster):
+    with open_tap(cluster) as tap:
+        run_ip_commands(cluster, "host-0", f"link set {INTERFACE} up")
+        add_bandwidth_limit(cluster)
+        declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+        TapFlow(cluster, tap)
+
+
 @pytest.mark.skipif(KERNEL_VERSION < (6, 8), reason="needs Linux 6.8")
+@on_one_path
 def test_agent_empties_the_qdisc_of_a_closed_tap(cluster):
-    log_path = cluster.log_directory / "host-0.log"
     declare_persistent_tap(cluster)
     with open_tap(cluster) as tap:
-        fill_qdisc(cluster, tap)
-        wait_until(lambda: "path=transmit" in log_path.read_text())
-        attachment_count = log_path.read_text().count("vm=web attached")
-    wait_until(lambda: log_path.read_text().count("vm=web attached") > attachment_count)
+        flow = TapFlow(cluster, tap)
+        with set_agent_state(cluster, "paused"):
+            fill_qdisc(cluster, flow)
+        wait_for_qdisc_refusal(cluster)
+    declare_vm(cluster, "later", "10.0.0.7", "port7")  # This waits for a pass.
 
     with open_tap(cluster) as tap:
         assert not receives_text(tap, b"queued reply")
 
 
-@mark_known_bug("N106", "a TAP's qdisc sends its backlog to the next process until the agent runs", is_race=True)
+@mark_known_bug("N106", "a qdisc that is added during a pause sends its backlog to the next process", is_race=True)
 @on_one_path
 def test_next_process_on_the_tap_of_a_paused_agent_gets_no_reply_from_its_qdisc(cluster):
     declare_persistent_tap(cluster)
     with open_tap(cluster) as first_tap:
-        fill_qdisc(cluster, first_tap)
+        flow = TapFlow(cluster, first_tap)
 
-        with set_agent_state(cluster, "paused"), reopen_tap(cluster, first_tap) as second_tap:
-            has_reply = receives_text(second_tap, b"queued reply")
+        with set_agent_state(cluster, "paused"):
+            fill_qdisc(cluster, flow)
+            with reopen_tap(cluster, first_tap) as second_tap:
+                has_reply = receives_text(second_tap, b"queued reply")
 
     assert_fixed(not has_reply, "the next process received a reply")
 
