@@ -7,7 +7,10 @@ restarted during an outage beyond the router, a host released its blocks, and an
 
 **Fix.** The empty file `uplink-outage` in the data directory passes the suspicion on. The next packet from the internet ends it.
 
-**Limit.** A border that restarts before it suspects the outage still needs 100 more sent packets.
+The file is written after 1 s without a reception, although the suspicion needs 3 s. Any earlier, ordinary traffic would keep writing and removing it.
 
-**Tests.** `PredecessorsSuspicionLastsUntilTheNextReception` and
-`test_border_restarts_during_an_outage_beyond_the_router[False]`.
+**Limit.** A border that restarts within that second, or before it has sent 100 packets, needs 100 more. Its successor cannot tell that from a region that sent nothing, short of a
+write to the disk for each packet.
+
+**Tests.** `PredecessorsSuspicionLastsUntilTheNextReception`, `ExpectsAnOutageBeforeTheUplinkIsIdle` and
+`test_border_restarts_during_an_outage_beyond_the_router[False-keep]`.

@@ -7,7 +7,8 @@ unanswered requests. In a quiet region, UDP and ICMP holds then stopped for an h
 
 **Fix.** ICMP errors do not count as sent. Ignoring all packets for a moment after a reception was rejected, because it would miss an outage after which VMs send only briefly.
 
-**Limit.** The last ACKs of 100 connections that close together can still cause that wait, which is safe and raises `BlocknatUplinkOutage`.
+**Limit.** The last ACKs of 100 connections that close together can still cause that wait, which is safe and raises `BlocknatUplinkOutage`. They still count on purpose: when an outage cuts
+downloads, the last ACKs are all that the VMs send, and a border without flow state cannot tell those from the ACKs of FINs. Since [N140](bug-N140-outage-evidence-split.md), one packet from the internet at any border ends the wait.
 
 **Test.** `ForwarderTest.OutboundIcmpErrorAwaitsNoAnswer`. With the agent paused for 120 ms during a stream's last burst, a border suspected an outage in 6 of 6 runs before the
 fix, and in 0 of 6 with it.

@@ -14,7 +14,7 @@ still ends an hour after the last steady traffic.
 
 **Fix for the restart.** The empty file `steady-traffic` in the data directory tells the next process that there was steady traffic. Its hour
 starts again. Assuming that at every start would have stopped the holds of each new region with one-way traffic. If every border returns with an
-empty disk during the outage, it is still missed.
+empty disk during the outage, it is still missed: that case of the process test below is expected to fail.
 
 **Tests.** `FlapsOfTheLinkDoNotHideAnOutage`, and `test_border_restarts_during_an_outage_beyond_the_router`, which failed in ten of ten runs
 before the fix and passed ten of ten with it. The tester's script passes in both variants.

@@ -306,10 +306,12 @@ void BorderDaemon::update_idle_state(MonotonicTime current_time) {
     direct_count += counters.unanswered_direct_packets.get_value();
   }
   uplink_monitor_.record_direct_count(direct_count);
+  uplink_monitor_.set_peer_reception_time(core_.get_peer_reception_time());
   uplink_monitor_.record_counts(internet_count, sent_count, current_time);
+  core_.set_internet_reception_time(uplink_monitor_.get_local_reception_time());
   steady_traffic_file_.set_value(uplink_monitor_.has_had_steady_traffic(current_time),
                                  current_time);
-  uplink_outage_file_.set_value(uplink_monitor_.suspects_outage(), current_time);
+  uplink_outage_file_.set_value(uplink_monitor_.expects_outage(), current_time);
   core_.get_shared_state().set_uplink_status(
       {uplink_monitor_.is_idle(), uplink_monitor_.suspects_outage()});
   if (std::exchange(inbound_packet_count_, count) != count) {

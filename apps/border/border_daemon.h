@@ -67,7 +67,7 @@ class BorderDaemon final : private BorderOutputs {
   StateWriter state_writer_;
   /// UplinkMonitor::has_had_steady_traffic.
   MarkerFile steady_traffic_file_;
-  /// UplinkMonitor::suspects_outage.
+  /// UplinkMonitor::expects_outage.
   MarkerFile uplink_outage_file_;
   /// Null with stand-in routers.
   std::unique_ptr<TunServices> tun_services_;

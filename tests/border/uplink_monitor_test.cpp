@@ -84,5 +84,85 @@ TEST_F(UplinkMonitorTest, OneWayTrafficIsNoOutageForEver) {
   EXPECT_FALSE(monitor_.suspects_outage());
 }
 
+/// Another border receives the traffic, and reports each reception 200 ms later.
+class PeerReceptionTest : public UplinkMonitorTest {
+ protected:
+  void run_peer_traffic(Duration duration, std::uint64_t sent_count) {
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time;) {
+      const MonotonicTime reception_time = time_;
+      run_traffic(200ms, 0, sent_count);
+      monitor_.set_peer_reception_time(reception_time);
+    }
+  }
+};
+
+TEST_F(PeerReceptionTest, SuspicionStartsAndEndsWithAnotherBordersTraffic) {
+  run_peer_traffic(10s, 10);
+  EXPECT_FALSE(monitor_.is_idle());
+  run_traffic(4s, 0, 10);
+  EXPECT_TRUE(monitor_.suspects_outage());
+  run_peer_traffic(200ms, 0);
+  run_traffic(10s, 0, 0);
+  EXPECT_FALSE(monitor_.suspects_outage());
+  EXPECT_EQ(monitor_.get_local_reception_time(), MonotonicTime::min());
+}
+
+TEST_F(PeerReceptionTest, OnlyPacketsAfterTheReceptionAreUnanswered) {
+  for (const bool is_sent_after_reception : {false, true}) {
+    run_peer_traffic(2s, 0);
+    const MonotonicTime reception_time = time_;
+    run_traffic(100ms, 0, is_sent_after_reception ? 0 : 500);
+    run_traffic(100ms, 0, is_sent_after_reception ? 500 : 0);
+    monitor_.set_peer_reception_time(reception_time);
+    run_traffic(10s, 0, 0);
+    EXPECT_EQ(monitor_.suspects_outage(), is_sent_after_reception);
+  }
+}
+
+TEST_F(PeerReceptionTest, ReceptionBeforeARestartDoesNotEndThePredecessorsSuspicion) {
+  monitor_.assume_steady_traffic(time_);
+  monitor_.assume_outage();
+  monitor_.set_peer_reception_time(time_ - 2s);
+  run_traffic(10s, 0, 0);
+  EXPECT_TRUE(monitor_.suspects_outage());
+}
+
+TEST_F(UplinkMonitorTest, ExpectsAnOutageBeforeTheUplinkIsIdle) {
+  run_traffic(2s, 1, 0);
+  run_traffic(500ms, 0, 100);
+  EXPECT_FALSE(monitor_.expects_outage());
+  run_traffic(500ms, 0, 0);
+  EXPECT_TRUE(monitor_.expects_outage());
+  EXPECT_FALSE(monitor_.suspects_outage());
+}
+
+TEST_F(UplinkMonitorTest, OutageSoonAfterARestartIsSuspected) {
+  monitor_.assume_steady_traffic(time_);
+  run_traffic(5s, 0, 0);
+  run_traffic(500ms, 1, 10);
+  run_traffic(4s, 0, 10);
+  EXPECT_TRUE(monitor_.suspects_outage());
+}
+
+TEST_F(PeerReceptionTest, ReportAfterAPartitionEndsOnlyAnEarlierSuspicion) {
+  run_peer_traffic(2s, 0);
+  const MonotonicTime start_time = time_;
+  run_traffic(10s, 0, 10);
+  run_traffic(60s, 0, 0);
+  for (const Duration offset : {5s, 15s}) {
+    monitor_.set_peer_reception_time(start_time + offset);
+    run_traffic(100ms, 0, 0);
+    EXPECT_EQ(monitor_.suspects_outage(), offset == 5s);
+  }
+}
+
+TEST_F(UplinkMonitorTest, ReceptionDuringAPauseIsNotReportedToPeers) {
+  run_traffic(2s, 1, 0);
+  const MonotonicTime reception_time = time_ - 100ms;
+  time_ += 10s;
+  run_traffic(100ms, 1, 0);
+  EXPECT_EQ(monitor_.get_local_reception_time(), reception_time);
+}
+
 }  // namespace
 }  // namespace blocknat::border

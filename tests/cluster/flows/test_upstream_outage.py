@@ -8,15 +8,13 @@ import pytest
 from datagram_flows import DatagramFlow, repeat_in_background, send_from_ports
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vms, list_leases, wait_for_floors, wait_until_connected
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 GATEWAYS = [declare_gateway("shop", udp_timeout="5s", icmp_timeout="1s", reuse_delay="5s")]
 VMS = declare_vms(["old", "sender"], "shop")
 
 
-@pytest.mark.parametrize("egress, border_count", [("tunnel", 1), ("direct", 1), pytest.param(
-    "tunnel", 4, marks=mark_known_bug("N140", "the border that received the stream sends nothing", is_race=True))])
+@pytest.mark.parametrize("egress, border_count", [("tunnel", 1), ("direct", 1), ("tunnel", 4)])
 def test_block_of_a_stream_stays_leased_through_the_outage(create_cluster, tmp_path, egress, border_count):
     manifest_path = tmp_path / "region.json"
     manifest_path.write_text(json.dumps(dict(settings=dict(egress=egress), gateways=GATEWAYS, vms=VMS)))
@@ -34,14 +32,15 @@ def test_block_of_a_stream_stays_leased_through_the_outage(create_cluster, tmp_p
             flow.client.recv(100)
         cluster.run_in("router", "ip", "rule", "add", "iif", "internet", "blackhole")
         cluster.apply_manifest(delete=[dict(kind="vm", name="old")])
-        send_from_ports(cluster, "sender", [2000] * 500, (SERVER_ADDRESS, 9))
+        # A border samples its counters, and takes a burst in the sample of its last reception as answered.
+        for _ in range(3):
+            send_from_ports(cluster, "sender", [2000] * 500, (SERVER_ADDRESS, 9))
+            time.sleep(0.8)
         # Direct packets count only once the border has received nothing for 3 s.
         ports = [2000] * (50 if egress == "direct" else 0)
         with repeat_in_background(lambda: send_from_ports(cluster, "sender", ports, (SERVER_ADDRESS, 9)), 0.2):
             time.sleep(15)  # 1.5 times udp_timeout plus reuse_delay.
-        assert_fixed(is_leased(), f"lease_id={lease_id} was released while its peer kept sending")
+        assert is_leased(), f"lease_id={lease_id} was released while its peer kept sending"
         cluster.run_in("router", "ip", "rule", "delete", "iif", "internet", "blackhole")
         wait_until_connected(cluster, "sender")
-    deadline = time.monotonic() + 60
-    wait_until(lambda: not is_leased() or time.monotonic() > deadline, 120)
-    assert_fixed(not is_leased(), "no release within 60 s after the outage and the stream had ended")
+    wait_until(lambda: not is_leased(), 60, "the release after the outage and the stream have ended")
