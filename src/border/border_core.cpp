@@ -59,6 +59,9 @@ Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTim
     next_report_time_ = kImmediately;
   }
   permit_.record_update(update);
+  for (const std::uint32_t host_id : update.silent_host_ids()) {
+    shared_state_.request_kernel_echo(HostId(host_id));
+  }
   replica_.promise_epoch(update.promised_epoch());
   Status status = apply_log(head, update.snapshot(), update.entries());
   // A report makes the sender repeat what was lost.
@@ -433,6 +436,9 @@ proto::BorderLiveness BorderCore::collect_liveness(MonotonicTime current_time) {
   proto::BorderLiveness liveness;
   for (const HostId host_id : shared_state_.take_heard_hosts()) {
     liveness.add_heard_host_ids(host_id.get_value());
+  }
+  for (const HostId host_id : shared_state_.take_forwarding_hosts()) {
+    liveness.add_forwarding_host_ids(host_id.get_value());
   }
   for (const proto::Border& other : get_state().get_border_membership().members()) {
     if (gossip_.find_live_peer(other.name(), current_time) != nullptr) {

@@ -168,7 +168,13 @@ void ControllerCore::update_borders() {
       .awaits_durability =
           is_leader() && needs_border_durability(log_, to_revision(store_status_.local_head),
                                                  peers_, current_time_)};
-  border_publisher_.publish_updates(is_leader(), announcement, current_time_);
+  std::vector<HostId> silent_host_ids;
+  if (is_leader()) {
+    silent_host_ids = leader_->find_revoker()->get_silence_monitor().take_hosts_to_echo(
+        [this](HostId host_id) { return get_host_status(host_id).has_current_config; },
+        current_time_);
+  }
+  border_publisher_.publish_updates(is_leader(), announcement, silent_host_ids, current_time_);
 }
 
 void ControllerCore::route_commands() {

@@ -27,8 +27,8 @@ struct ControlFrame {
   /// BorderMember, or a token.
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
-  /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest, or
-  /// the count and port of a BorderMember.
+  /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
+  /// the count and port of a BorderMember, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
   /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash.
   boost::endian::big_uint32_t flags = 0;
@@ -87,7 +87,9 @@ void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced
 
 void append_control(Bundler& bundler, Endpoint destination, const Echo& echo) {
   append_frame(bundler, destination, {},
-               {.kind = FrameKind::Echo, .host_id = echo.host_id.get_value()});
+               {.kind = FrameKind::Echo,
+                .host_id = echo.host_id.get_value(),
+                .argument = echo.is_for_kernel ? ControlHeader::kKernelEchoArgument : 0});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const PathCheck& check) {
@@ -191,6 +193,10 @@ ProbeReply Frame::get_probe_reply() const {
 
 Fenced Frame::get_fenced() const {
   return {get_host_id(), get_lease_id(), load_frame(bytes_).get_revision()};
+}
+
+Echo Frame::get_echo() const {
+  return {get_host_id(), load_frame(bytes_).argument == ControlHeader::kKernelEchoArgument};
 }
 
 PathCheck Frame::get_path_check() const {

@@ -70,6 +70,9 @@ struct Fenced {
 /// Border to agent, which returns it unchanged. It tells a border that it can reach the hosts.
 struct Echo {
   HostId host_id;
+  /// The host's kernel program returns the frame, even if the agent is paused or dead (S7). An
+  /// agent that receives it instead answers without this flag.
+  bool is_for_kernel = false;
 };
 
 /// Sent by an agent about a border that does not answer it. It travels from the agent to another
@@ -188,8 +191,6 @@ struct EgressPermit {
   bool operator==(const EgressPermit&) const = default;
 };
 
-inline constexpr std::size_t kControlFrameSize = 48;
-
 /// Appends a data frame header and returns the `packet_size` bytes that follow it, which the
 /// caller fills with an IPv4 packet whose total length is exactly `packet_size`.
 inline std::uint8_t* append_data(Bundler& bundler, Endpoint destination, HostId host_id,
@@ -233,6 +234,7 @@ class Frame {
   Probe get_probe() const;
   ProbeReply get_probe_reply() const;
   Fenced get_fenced() const;
+  Echo get_echo() const;
   PathCheck get_path_check() const;
   BorderNotice get_border_notice() const;
   AddressProbe get_address_probe() const;

@@ -1,6 +1,7 @@
 // Fixed header of the tunnel between agents and borders. Freestanding: it also compiles for BPF.
 #pragma once
 
+#include <stddef.h>  // NOLINT(modernize-deprecated-headers): BPF has no C++ library.
 #include <stdint.h>  // NOLINT(modernize-deprecated-headers): BPF has no C++ library.
 
 namespace blocknat::tunnel {
@@ -55,6 +56,8 @@ struct __attribute__((packed, may_alias)) ControlHeader {
   /// Version 0, 40 bytes of options, O and critical bits, protocol IPv4, VNI 0.
   static constexpr uint64_t kGeneve = __builtin_bswap64(0x0ac0'0800'0000'0000ULL);
   static constexpr uint8_t kOptionWordCount = 9;
+  /// The `argument` of an Echo with `is_for_kernel`.
+  static constexpr uint32_t kKernelEchoArgument = 1;
 
   uint64_t geneve;
   uint16_t option_class;
@@ -69,6 +72,8 @@ struct __attribute__((packed, may_alias)) ControlHeader {
            option_word_count == kOptionWordCount;
   }
 };
+
+inline constexpr size_t kControlFrameSize = 48;
 
 /// Bytes that the tunnel adds to a packet: outer IPv4, UDP and DataHeader.
 inline constexpr uint32_t kEncapsulationOverhead = 20 + 8 + kDataHeaderSize;

@@ -167,7 +167,8 @@ class FaultInjector:
 
     @contextlib.contextmanager
     def keep_paused(self, node):
-        with self.record_disruption(node):
+        revocation = self.underlay.drop_kernel_echoes(node) if node in HOSTS else contextlib.nullcontext()
+        with revocation, self.record_disruption(node):
             self.run_dev("pause", node)
             with self.record_interval("paused_node", node=node):
                 yield
@@ -247,7 +248,7 @@ class FaultInjector:
 
     def crash_agent(self, host, duration):
         """The kernel program continues under leases that are revoked after host_timeout."""
-        with self.record_disruption(host):
+        with self.underlay.drop_kernel_echoes(host), self.record_disruption(host):
             self.kill_agent(host)
             time.sleep(duration)
             self.run_dev("start", host)

@@ -25,6 +25,12 @@ class Underlay:
         matches = {"out": f"ip saddr {address} ip daddr {peer_set}", "in": f"ip saddr {peer_set} ip daddr {address}"}
         return [match for name, match in matches.items() if direction in (name, "both")]
 
+    def drop_kernel_echoes(self, host):
+        """Returns a context manager under which `host` is revoked without its agent, although its kernel forwards."""
+        # The kind and the argument of a tunnel::Echo with is_for_kernel.
+        match = f"ip daddr {self.nodes[host]['address']} udp length 56 @th,144,8 0x85 @th,256,32 1"
+        return self.drop_packets(f"{host}-echoes", [match])
+
     def partition_node(self, node, peers, direction):
         """Returns a context manager that drops the packets between `node` and `peers`: in, out or both."""
         return self.drop_packets(node, self.build_matches(node, peers, direction))

@@ -546,6 +546,27 @@ TEST_F(ForwarderTest, RelayedFrameKeepsItsLeaseAndIsNotRelayedAgain) {
   }
 }
 
+TEST_F(ForwarderTest, KernelEchoShowsAForwardingHostAndNoAgent) {
+  shared_state_.request_kernel_echo(kHolder);
+  forwarder_.handle_timeout(time_);
+  std::vector<bool> kernel_flags;
+  for (const auto& [underlay, frame] : take_frames(tunnel::FrameKind::Echo)) {
+    if (frame.get_host_id() == kHolder) {
+      kernel_flags.push_back(frame.get_echo().is_for_kernel);
+    }
+  }
+  EXPECT_THAT(kernel_flags, ElementsAre(true));
+
+  for (const HostId sender : {kOtherHost, kHolder}) {
+    EXPECT_THAT(shared_state_.take_forwarding_hosts(), ElementsAre());
+    tunnel::append_control(sender_bundler_, {}, tunnel::Echo{kHolder, /*is_for_kernel=*/true});
+    deliver_frames(get_host_underlay(sender));
+  }
+  EXPECT_THAT(shared_state_.take_forwarding_hosts(), ElementsAre(kHolder));
+  EXPECT_THAT(shared_state_.take_heard_hosts(), ElementsAre());
+  EXPECT_EQ(shared_state_.finish_echo_round(), 0U);
+}
+
 TEST_F(ForwarderTest, IdleBorderEchoesOnceASecond) {
   const auto count_echoes_in_one_second = [&] {
     std::size_t echo_count = 0;

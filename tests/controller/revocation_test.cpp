@@ -48,6 +48,66 @@ TEST_F(RevocationTest, KeepsHostThatBordersHear) {
   EXPECT_EQ(get_leases().get_leased_count(), 8);
 }
 
+TEST_F(RevocationTest, KeepsHostWithoutAgentWhileItsKernelProgramAnswers) {
+  agents[0].is_connected = false;
+  forwarding_hosts = {1};
+  run_for(3 * kHostTimeout);
+  const std::size_t leader_index = get_leader_index();
+  kill_controller(leader_index);
+  start_controller(leader_index);
+  run_for(3 * kHostTimeout);
+  EXPECT_EQ(get_leases().get_leased_count(), 8);
+  forwarding_hosts.clear();
+  run_for(kHostTimeout + 500ms);
+  EXPECT_EQ(get_leases().get_leased_count(), 6);
+}
+
+TEST_F(RevocationTest, RevokesForwardingHostAfterTheMaximumAgentOutage) {
+  agents[0].is_connected = false;
+  forwarding_hosts = {1};
+  run_for(SilenceMonitor::kMaxAgentOutage);
+  EXPECT_EQ(get_leases().get_leased_count(), 8);
+  run_for(kHostTimeout + 500ms);
+  EXPECT_EQ(get_leases().get_leased_count(), 6);
+}
+
+TEST_F(RevocationTest, RevokesForwardingHostOnlyIfItsAgentHasMissedTheWithdrawalOfAVm) {
+  const auto suspend_vm = [&](int vm_index) {
+    proto::ApplyRequest request;
+    proto::VmSuspension& suspension = *request.add_vm_suspensions();
+    suspension.set_name(manifest.vms(vm_index).name());
+    suspension.set_suspended(true);
+    ASSERT_TRUE(apply_request(request).has_value());
+  };
+  const auto count_leases = [&](std::uint32_t host_id) {
+    return get_leases().list_leased_blocks(HostId(host_id)).size();
+  };
+  forwarding_hosts = {1, 2};
+  suspend_vm(0);
+  run_for(2s);
+  agents[0].is_connected = agents[1].is_connected = false;
+  run_for(2 * kHostTimeout);
+  ASSERT_EQ(count_leases(2), 2);
+  suspend_vm(1);
+  run_for(kHostTimeout + 500ms);
+  EXPECT_EQ(count_leases(1), 2);
+  EXPECT_EQ(count_leases(2), 0);
+}
+
+TEST_F(RevocationTest, RevokesForwardingHostAfterTheDeletionOfItsVmButNotAfterOtherChanges) {
+  agents[0].is_connected = false;
+  forwarding_hosts = {1};
+  manifest.mutable_gateways(0)->add_addresses(Ipv4Address(203, 0, 113, 9).get_value());
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  run_for(2 * kHostTimeout);
+  EXPECT_EQ(get_leases().list_leased_blocks(HostId(1)).size(), 2);
+  manifest.mutable_vms()->DeleteSubrange(0, 1);
+  manifest.set_prune(true);
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  run_for(kHostTimeout + 500ms);
+  EXPECT_EQ(get_leases().list_leased_blocks(HostId(1)).size(), 0);
+}
+
 TEST_F(RevocationTest, IsSuspendedWhileMostHostsAreSilent) {
   for (std::size_t index = 0; index < 3; ++index) {
     agents[index].is_connected = false;

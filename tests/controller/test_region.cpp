@@ -368,6 +368,7 @@ void TestRegion::send_border_report(std::size_t index) {
       node->core.handle_border_report(index + 1, border.name, report, current_time_);
     }
   }
+  report.mutable_liveness()->clear_forwarding_host_ids();
 }
 
 void TestRegion::deliver_agent_update(SessionId session_id, const proto::AgentUpdate& update) {
@@ -393,6 +394,11 @@ void TestRegion::deliver_border_update(TestBorder& border, const proto::BorderUp
     return;
   }
   border.was_durability_requested |= update.awaits_durability();
+  for (const std::uint32_t host_id : update.silent_host_ids()) {
+    if (forwarding_hosts.contains(host_id)) {
+      border.report.mutable_liveness()->add_forwarding_host_ids(host_id);
+    }
+  }
   StateChanges changes;
   if (!update.snapshot().empty()) {
     border.snapshot_count += border.follower.apply_snapshot(update.snapshot(), changes).value();

@@ -110,6 +110,8 @@ class TestRegion {
   std::vector<TestBorder> borders;
   /// The hosts that every border reports as heard.
   std::vector<std::uint32_t> border_heard_hosts;
+  /// The hosts whose kernel programs return the borders' echoes.
+  std::set<std::uint32_t> forwarding_hosts;
   /// The controllers whose messages to their peers stay in flight while they are in this set.
   std::set<std::string> delayed_senders;
   /// The controllers' WallTime, with `unix_ms` relative to the right time.

@@ -1,7 +1,10 @@
 // What the agent's programs must refuse by themselves, as when the daemon is paused.
 
 #include "io/clock.h"
+#include "packet/build.h"
+#include "protocol/tunnel.h"
 #include "tests/fastpath/agent_under_test.h"
+#include "tests/support/recording_sink.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -57,6 +60,41 @@ TEST_F(AgentProgramTest, ReplyNeedsAMemberBorderThisHostAndTheLease) {
   EXPECT_TRUE(agent_->fast_path->get_border_routes().set_members({}));
   agent_->fast_path->get_border_routes().set_selected_borders({});
   EXPECT_FALSE(forwards_flow());
+}
+
+Bytes make_echo_datagram(Endpoint source, Endpoint destination,
+                         const std::vector<tunnel::Echo>& echoes) {
+  RecordingSink sink;
+  Bundler bundler(sink);
+  for (const tunnel::Echo& echo : echoes) {
+    tunnel::append_control(bundler, destination, echo);
+  }
+  bundler.flush();
+  const Bytes& payload = sink.datagrams.at(0).bytes;
+  Bytes datagram(sizeof(Ipv4Header) + sizeof(UdpHeader) + payload.size());
+  build_udp_packet(datagram, source, destination, payload);
+  return datagram;
+}
+
+TEST_F(AgentProgramTest, ReturnsOnlyASingleKernelEchoOfAMemberBorder) {
+  open_flow();
+  const auto send_echoes = [&](Endpoint source, const std::vector<tunnel::Echo>& echoes) {
+    return run_program(agent_->get_programs(), "forward_inbound", kUnderlayInterface,
+                       {.packet = make_echo_datagram(source, kLocalUnderlay, echoes)});
+  };
+  const Endpoint border{kBorder.address, 7000};
+  const tunnel::Echo echo{.host_id = kHostId, .is_for_kernel = true};
+
+  const std::optional<Frame> answer = send_echoes(border, {echo});
+
+  ASSERT_TRUE(answer.has_value());
+  EXPECT_EQ(answer->destination, kRouterMacAddress);
+  EXPECT_EQ(answer->source, kLocalMacAddress);
+  EXPECT_EQ(answer->packet, make_echo_datagram(kLocalUnderlay, border, {echo}));
+  EXPECT_FALSE(send_echoes(border, {{.host_id = kHostId}}));
+  EXPECT_FALSE(send_echoes(border, {{.host_id = HostId(8), .is_for_kernel = true}}));
+  EXPECT_FALSE(send_echoes(border, {echo, echo}));
+  EXPECT_FALSE(send_echoes({Ipv4Address(10, 2, 0, 2), 7000}, {echo}));
 }
 
 TEST_F(AgentProgramTest, IdleFlowExpiresWithoutTheDaemon) {

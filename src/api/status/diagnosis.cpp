@@ -159,10 +159,10 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
          fmt::format(
              "The agent of host {} {}, so the counters are from its last report.", host,
              input.is_host_connected ? "did not answer" : "is not connected to a controller"),
-         fmt::format(
-             "Check that blocknat-agent runs on {} and can reach the controllers. Without "
-             "the agent, only the fast path forwards, and the flows end after host_timeout.",
-             host)});
+         fmt::format("Check that blocknat-agent runs on {} and can reach the controllers. Without "
+                     "the agent, only the fast path forwards, and the flows end after an hour, or "
+                     "after host_timeout without the fast path.",
+                     host)});
   } else if (input.agent_response->vms().empty()) {
     findings.push_back(
         {true, "vm_not_applied", fmt::format("Host {} has not applied this VM yet.", host),

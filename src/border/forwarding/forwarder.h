@@ -86,7 +86,9 @@ class Forwarder {
   void handle_control_frame(tunnel::Frame frame, Ipv4Address sender);
   void send_members(HostId host_id, Endpoint underlay);
   void answer_egress_request(const tunnel::EgressRequest& request, Endpoint underlay);
-  void send_echoes();
+  void send_kernel_echoes(std::span<const HostId> host_ids);
+  /// Sends none to `excluded_host_ids`, which is sorted.
+  void send_echoes(std::span<const HostId> excluded_host_ids);
   void loop_address_probe(const tunnel::AddressProbe& probe);
   /// Returns the same address for each repetition of `probe`, while the router accepts it.
   Ipv4Address select_probe_source(const tunnel::AddressProbe& probe);

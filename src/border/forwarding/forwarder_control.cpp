@@ -27,7 +27,10 @@ bool is_connection_request(std::span<const std::uint8_t> packet, const ParsedPac
 
 void Forwarder::handle_timeout(MonotonicTime current_time) {
   begin_batch(current_time);
-  send_echoes();
+  const std::vector<HostId> silent_host_ids = shared_state_.take_kernel_echo_requests();
+  send_kernel_echoes(silent_host_ids);
+  // A host could merge two adjacent echoes (GRO), and its kernel program would return neither.
+  send_echoes(/*excluded_host_ids=*/silent_host_ids);
   for (const auto& [destination, query] : shared_state_.get_witness_mailbox().take_queries()) {
     tunnel::append_control(tunnel_bundler_, destination, query);
   }
@@ -46,7 +49,9 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
   if (underlay == nullptr) {
     return;
   }
-  if (frame.get_kind() == tunnel::FrameKind::Echo) {
+  if (frame.get_kind() == tunnel::FrameKind::Echo && frame.get_echo().is_for_kernel) {
+    shared_state_.record_kernel_echo(frame.get_host_id());
+  } else if (frame.get_kind() == tunnel::FrameKind::Echo) {
     shared_state_.record_echo(frame.get_host_id());
   } else if (frame.get_kind() == tunnel::FrameKind::Probe) {
     const tunnel::Probe probe = frame.get_probe();
@@ -100,14 +105,22 @@ void Forwarder::answer_egress_request(const tunnel::EgressRequest& request, Endp
   }
 }
 
-void Forwarder::send_echoes() {
+void Forwarder::send_kernel_echoes(std::span<const HostId> host_ids) {
+  for (const HostId host_id : host_ids) {
+    if (const Endpoint* underlay = view_.table->host_underlays.find_value(host_id)) {
+      tunnel::append_control(tunnel_bundler_, *underlay,
+                             tunnel::Echo{.host_id = host_id, .is_for_kernel = true});
+    }
+  }
+}
+
+void Forwarder::send_echoes(std::span<const HostId> excluded_host_ids) {
   const bool is_answered = shared_state_.finish_echo_round() >= kMinAnsweredPercent;
   const HostObservations observations = shared_state_.get_observations();
   if (is_answered && observations.reach_percent >= kMinAnsweredPercent && shared_state_.is_idle() &&
       current_time_ < last_echo_time_ + kIdleEchoInterval) {
     return;
   }
-  last_echo_time_ = current_time_;
   const std::vector<HostId>& host_ids = view_.table->host_underlays.get_keys();
   std::vector<HostId> targets;
   if (is_answered && !host_ids.empty()) {
@@ -121,6 +134,13 @@ void Forwarder::send_echoes() {
       targets.push_back(last_host_id);
     }
   }
+  const auto is_excluded = [&](HostId host_id) {
+    return std::ranges::binary_search(excluded_host_ids, host_id);
+  };
+  if (std::erase_if(targets, is_excluded) != 0 && targets.empty()) {
+    return;
+  }
+  last_echo_time_ = current_time_;
   shared_state_.start_echo_round(static_cast<std::uint32_t>(targets.size()));
   for (const HostId host_id : targets) {
     tunnel::append_control(tunnel_bundler_, *view_.table->host_underlays.find_value(host_id),

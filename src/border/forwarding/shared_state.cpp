@@ -53,11 +53,33 @@ HostObservations SharedState::get_observations() const {
 }
 
 std::vector<HostId> SharedState::take_heard_hosts() {
+  return take_hosts(heard_hosts_);
+}
+
+void SharedState::request_kernel_echo(HostId host_id) {
+  const std::scoped_lock lock(mutex_);
+  kernel_echo_requests_.insert(host_id);
+}
+
+std::vector<HostId> SharedState::take_kernel_echo_requests() {
+  return take_hosts(kernel_echo_requests_);
+}
+
+void SharedState::record_kernel_echo(HostId host_id) {
+  const std::scoped_lock lock(mutex_);
+  forwarding_hosts_.insert(host_id);
+}
+
+std::vector<HostId> SharedState::take_forwarding_hosts() {
+  return take_hosts(forwarding_hosts_);
+}
+
+std::vector<HostId> SharedState::take_hosts(boost::unordered_flat_set<HostId>& hosts) {
   std::vector<HostId> host_ids;
   {
     const std::scoped_lock lock(mutex_);
-    host_ids.assign(heard_hosts_.begin(), heard_hosts_.end());
-    heard_hosts_.clear();
+    host_ids.assign(hosts.begin(), hosts.end());
+    hosts.clear();
   }
   std::ranges::sort(host_ids);
   return host_ids;

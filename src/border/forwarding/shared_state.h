@@ -73,6 +73,12 @@ class SharedState {
   /// Returns the hosts that have sent a probe since the previous call, sorted.
   std::vector<HostId> take_heard_hosts();
 
+  /// See tunnel::Echo::is_for_kernel. Each take function returns a sorted list, and clears it.
+  void request_kernel_echo(HostId host_id);
+  std::vector<HostId> take_kernel_echo_requests();
+  void record_kernel_echo(HostId host_id);
+  std::vector<HostId> take_forwarding_hosts();
+
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
   RecentDrops& get_recent_drops() { return recent_drops_; }
 
@@ -108,12 +114,16 @@ class SharedState {
   /// two datagrams with the same ID (RFC 4963).
   static constexpr Duration kReassemblyTimeout = 2s;
 
+  std::vector<HostId> take_hosts(boost::unordered_flat_set<HostId>& hosts);
+
   mutable std::mutex mutex_;
   std::atomic<std::uint64_t> view_version_ = 0;
   ForwardingView view_;
   HostObservations observations_;
   EchoWindow echo_window_;
   boost::unordered_flat_set<HostId> heard_hosts_;
+  boost::unordered_flat_set<HostId> kernel_echo_requests_;
+  boost::unordered_flat_set<HostId> forwarding_hosts_;
   RelayTable relay_table_;
   WitnessMailbox witness_mailbox_;
   RecentDrops recent_drops_;

@@ -22,6 +22,7 @@ class Revoker {
   Status confirm_borders_down(const std::vector<std::string>& names, MonotonicTime current_time);
 
   FenceBarrier& get_barrier() { return barrier_; }
+  SilenceMonitor& get_silence_monitor() { return silence_monitor_; }
   const WitnessPlanner& get_witnesses() const { return witnesses_; }
   std::vector<Alert> get_alerts(MonotonicTime current_time) const;
 

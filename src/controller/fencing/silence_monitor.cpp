@@ -1,6 +1,7 @@
 #include "controller/fencing/silence_monitor.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace blocknat::controller {
@@ -11,11 +12,33 @@ constexpr Duration kStallThreshold = 1s;
 constexpr Duration kMinGaplessPeriod = 1s;
 /// An agent whose controller is unreachable needs up to 4 s to notice and to choose another.
 constexpr Duration kMinMembershipDelay = 6s;
+constexpr int kEchoesPerHostTimeout = 10;
 
 bool has_leased_block(const LeaseMap& leases, HostId host_id) {
   return std::ranges::any_of(leases.get_host_blocks(host_id), [](const HostBlock& block) {
     return block.state == BlockState::Leased;
   });
+}
+
+/// Returns true if `host` leases a block that may serve a deleted, moved or suspended VM.
+bool has_lease_of_withdrawn_vm(const ClusterState& state, const proto::Host& host) {
+  std::set<VmId> active_vm_ids;
+  for (const std::uint64_t vm_uid : state.get_resources().get_host_vm_uids(host.uid())) {
+    if (const proto::Vm& vm = *state.get_resources().get_vms().find_by_uid(vm_uid);
+        !vm.suspended()) {
+      active_vm_ids.emplace(vm.attachment_id());
+    }
+  }
+  const auto is_withdrawn = [&](VmId vm_id) {
+    return vm_id.is_valid() && !active_vm_ids.contains(vm_id);
+  };
+  const LeaseMap& leases = state.get_leases();
+  return std::ranges::any_of(leases.get_host_blocks(HostId(host.uid())),
+                             [&](const HostBlock& block) {
+                               const LeaseOwners owners = leases.get_owners(block);
+                               return block.state == BlockState::Leased &&
+                                      (owners.empty() || std::ranges::any_of(owners, is_withdrawn));
+                             });
 }
 
 /// A failed rack stays below these limits in a large region, and a failed spine does not.
@@ -68,7 +91,37 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
                                                  expired_hosts.size(), *suspension_reason)};
     expired_hosts.clear();
   }
+  std::erase_if(expired_hosts, [&](HostId host_id) {
+    const std::optional<MonotonicTime>& time = view_.hosts.get_record(host_id).kernel_report_time;
+    return time && current_time - *time < host_timeout;
+  });
   return expired_hosts;
+}
+
+std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
+    const std::function<bool(HostId)>& has_current_config, MonotonicTime current_time) {
+  const Duration host_timeout = view_.get_host_timeout();
+  if (current_time < echo_time_ + host_timeout / kEchoesPerHostTimeout) {
+    return {};
+  }
+  echo_time_ = current_time;
+  const ClusterState& state = view_.get_state();
+  std::vector<HostId> host_ids;
+  for (const proto::Host& host : state.get_resources().get_hosts()) {
+    const HostId host_id(host.uid());
+    const HostRecord& record = view_.hosts.get_record(host_id);
+    // Unlike get_silence, it does not restart when the leader stalls or changes.
+    const Duration agent_outage =
+        current_time -
+        std::max(record.report_time, record.border_report_time).value_or(start_time_);
+    // Without the agent, only a fence stops the traffic of a withdrawn VM.
+    if (agent_outage >= host_timeout / 3 && agent_outage < kMaxAgentOutage &&
+        has_leased_block(state.get_leases(), host_id) &&
+        (has_current_config(host_id) || !has_lease_of_withdrawn_vm(state, host))) {
+      host_ids.push_back(host_id);
+    }
+  }
+  return host_ids;
 }
 
 Duration SilenceMonitor::get_silence(HostId host_id, MonotonicTime current_time) const {

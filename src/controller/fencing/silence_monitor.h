@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -8,15 +9,27 @@
 namespace blocknat::controller {
 
 /// Finds the hosts that neither controllers nor borders have heard for `host_timeout` (S7), and
-/// suspends revocation when the silence more likely lies with the observers.
+/// suspends revocation when the silence more likely lies with the observers. A host whose kernel
+/// program answers the borders keeps its leases without its agent.
 class SilenceMonitor {
  public:
+  /// Only an agent releases blocks, so its kernel program must not keep them without limit.
+  static constexpr Duration kMaxAgentOutage = 1h;
+
   SilenceMonitor(ClusterView view, MonotonicTime current_time)
-      : view_(view), observation_start_time_(current_time), check_time_(current_time) {}
+      : view_(view),
+        start_time_(current_time),
+        observation_start_time_(current_time),
+        check_time_(current_time) {}
 
   /// Returns the lease holders to revoke. Call it several times a second: after a longer gap, the
   /// process is assumed to have stalled, and all silences are measured anew.
   std::vector<HostId> find_hosts_to_revoke(MonotonicTime current_time);
+  /// Returns the lease holders with a silent agent whose kernel programs the borders must echo now.
+  /// A holder that is omitted for `host_timeout` is revoked. `has_current_config` returns whether a
+  /// host's agent has applied its current VMs.
+  std::vector<HostId> take_hosts_to_echo(const std::function<bool(HostId)>& has_current_config,
+                                         MonotonicTime current_time);
   const std::optional<Alert>& get_alert() const { return alert_; }
 
  private:
@@ -25,8 +38,10 @@ class SilenceMonitor {
   std::optional<std::string> check_border_coverage(MonotonicTime current_time) const;
 
   ClusterView view_;
+  MonotonicTime start_time_;
   MonotonicTime observation_start_time_;
   MonotonicTime check_time_;
+  MonotonicTime echo_time_ = MonotonicTime::min();
   std::vector<std::uint32_t> member_uids_;
   std::optional<Alert> alert_;
 };

@@ -41,6 +41,9 @@ void HostDirectory::record_border_liveness(const proto::BorderLiveness& liveness
   for (const std::uint32_t host_id : liveness.heard_host_ids()) {
     records_[HostId(host_id)].border_report_time = current_time;
   }
+  for (const std::uint32_t host_id : liveness.forwarding_host_ids()) {
+    records_[HostId(host_id)].kernel_report_time = current_time;
+  }
 }
 
 void HostDirectory::remove_undeclared_hosts(const ResourceSet& resources) {

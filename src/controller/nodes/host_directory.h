@@ -16,6 +16,8 @@ struct HostRecord {
   /// When any controller last heard the host's current incarnation.
   std::optional<MonotonicTime> report_time;
   std::optional<MonotonicTime> border_report_time;
+  /// When a border last reported an answer of the host's kernel program.
+  std::optional<MonotonicTime> kernel_report_time;
   /// When this controller last passed a heartbeat of the host on to its peers.
   std::optional<MonotonicTime> relay_time;
   Revision applied_revision;

@@ -46,6 +46,7 @@ void BorderPublisher::handle_report(SessionId session_id, const proto::BorderRep
 }
 
 void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& announcement,
+                                      std::span<const HostId> silent_host_ids,
                                       MonotonicTime current_time) {
   const BorderAnnouncement previous = std::exchange(announcement_, announcement);
   // `awaits_durability` matters only with an entry, which carries it.
@@ -65,7 +66,7 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
       add_full_snapshot(stream, current_time, update);
     }
     const bool has_log_data = !update.entries().empty() || !update.snapshot().empty();
-    if (!confirm_head(stream) && !has_log_data && !is_announcement_new &&
+    if (!confirm_head(stream) && !has_log_data && !is_announcement_new && silent_host_ids.empty() &&
         current_time < stream.heartbeat_time) {
       continue;
     }
@@ -75,6 +76,9 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
     update.set_round_token(announcement.round_token);
     update.set_awaits_durability(announcement.awaits_durability);
     update.set_promised_epoch(announcement.promised_epoch);
+    for (const HostId host_id : silent_host_ids) {
+      update.add_silent_host_ids(host_id.get_value());
+    }
     if (const std::optional<store::LogHead>& head = loader_.get_entry_request()) {
       *update.mutable_requested_entries_after() = to_proto(to_revision(*head));
       update.set_snapshot_boot_id(loader_.get_snapshot_boot_id());

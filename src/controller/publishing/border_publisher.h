@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 
 #include "controller/interface/controller_output.h"
@@ -26,9 +27,9 @@ class BorderPublisher {
   void handle_report(SessionId session_id, const proto::BorderReport& report,
                      MonotonicTime current_time);
   void handle_session_closed(SessionId session_id) { streams_.erase(session_id); }
-  /// Sends the entries, snapshots and heartbeats that are due.
+  /// Sends the entries, snapshots and heartbeats that are due, and `silent_host_ids` at once.
   void publish_updates(bool is_leader, const BorderAnnouncement& announcement,
-                       MonotonicTime current_time);
+                       std::span<const HostId> silent_host_ids, MonotonicTime current_time);
 
   std::uint64_t get_sent_snapshot_count() const { return sent_snapshot_count_; }
 

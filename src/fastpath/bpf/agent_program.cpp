@@ -3,6 +3,7 @@
 
 #include "fastpath/bpf/border_failover.h"
 #include "fastpath/bpf/bridge_port.h"
+#include "fastpath/bpf/control_frames.h"
 #include "fastpath/bpf/guest_checksum.h"
 #include "fastpath/bpf/guest_watch.h"
 #include "fastpath/bpf/packet_rewrite.h"
@@ -476,6 +477,19 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
   return send_to_vm(buffer, state.interface);
 }
 
+/// Handles a packet from the underlay that is no single data frame.
+int handle_control_datagram(__sk_buff& buffer, AgentSettings& settings) {
+  ControlDatagram* datagram = find_control_datagram(buffer, settings);
+  if (datagram == nullptr || !is_border(settings, datagram->ip.source)) {
+    return kContinue;
+  }
+  if (datagram->control.kind == tunnel::FrameKind::BorderNotice) {
+    apply_border_notice(settings, datagram->control, read_clock());
+    return kContinue;
+  }
+  return is_kernel_echo(*datagram) ? return_to_sender(buffer, *datagram) : kContinue;
+}
+
 /// See get_gateway_mac_address.
 bool has_gateway_prefix(const MacWords& mac_address) {
   return mac_address[0] == convert_byte_order(uint16_t{0x0262});
@@ -550,11 +564,7 @@ BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
       find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
   PacketState* state = outer != nullptr ? find_element(packet_state, 0) : nullptr;
   if (state == nullptr) {
-    const ControlDatagram* notice = find_border_notice(buffer, *settings);
-    if (notice != nullptr && is_border(*settings, notice->ip.source)) {
-      apply_border_notice(*settings, notice->control, read_clock());
-    }
-    return kContinue;
+    return handle_control_datagram(buffer, *settings);
   }
   state->context.lease_id = outer->data.get_lease_id();
   const LeaseOwners* owners = find_element(lease_owners, state->context.lease_id);

@@ -28,25 +28,6 @@ inline const TunnelRoute& select_border_route(const AgentSettings& settings, uin
   return settings.routes[make_opaque(index) % kBorderRouteCount];
 }
 
-struct BLOCKNAT_WIRE_LAYOUT ControlDatagram {
-  Ipv4Header ip;
-  UdpHeader udp;
-  tunnel::ControlHeader control;
-};
-
-/// Returns the frame if it is a tunnel::BorderNotice for this host. The caller checks its sender.
-inline const ControlDatagram* find_border_notice(const __sk_buff& buffer,
-                                                 const AgentSettings& settings) {
-  const auto* datagram = find_header<ControlDatagram>(buffer, kEthernetHeaderSize);
-  const bool is_notice = datagram != nullptr && datagram->ip.protocol == IpProtocol::Udp &&
-                         datagram->udp.destination_port.raw == settings.underlay_port.raw &&
-                         datagram->ip.destination.raw == settings.underlay_address.raw &&
-                         is_plain_header(datagram->ip) && datagram->control.is_valid() &&
-                         datagram->control.kind == tunnel::FrameKind::BorderNotice &&
-                         convert_byte_order(datagram->control.host_id) == settings.host_id;
-  return is_notice ? datagram : nullptr;
-}
-
 inline void apply_border_notice(AgentSettings& settings, const tunnel::ControlHeader& notice,
                                 uint64_t time_ns) {
   // The low half of a big-endian identifier.

@@ -1,4 +1,4 @@
-"""Outages that an established flow does not survive, although its hypervisor stays up (P4)."""
+"""Long outages that an established flow must survive, because its hypervisor stays up (P4)."""
 
 import contextlib
 import socket
@@ -6,14 +6,14 @@ import time
 
 import pytest
 
-from border_checks import has_condition
+from border_checks import connect_nodes, has_condition
 from dev_cluster import wait_until
 from known_bugs import assert_fixed, mark_known_bug
 
 CONTROLLERS = ["controller-0", "controller-1", "controller-2"]
 BORDERS = ["border-0", "border-1", "border-2"]
 PERMIT_DURATION = 30
-HOST_TIMEOUT = 3
+HOST_TIMEOUT = 6
 
 
 class EchoFlow:
@@ -72,14 +72,38 @@ def test_running_border_forwards_an_established_flow(cluster, outage):
     assert_fixed(flow.is_alive(), "border-0 runs, and the flow gets no reply")
 
 
-@mark_known_bug("O12", "borders do not report a host whose kernel program sends data, so its leases are revoked")
-def test_flow_survives_a_pause_of_its_agent_beyond_host_timeout(cluster):
-    if not cluster.get_metric("host-0", "blocknat_fast_path_enabled"):
-        pytest.skip("only the fast path forwards while the agent is paused")
-    cluster.apply_manifest(settings={"host_timeout": f"{HOST_TIMEOUT}s"})
-    flow = EchoFlow(cluster)
-    cluster.run_cli("dev", "pause", "host-0")
-    flow.run_traffic(4 * HOST_TIMEOUT)
-    cluster.run_cli("dev", "resume", "host-0")
+def count_leased_blocks(cluster):
+    return cluster.run_cli("get", "leases", "--host", "host-0").stdout.count("leased")
 
-    assert_fixed(flow.is_alive(), "the flow has lost its public port")
+
+@pytest.fixture
+def kernel_flow(cluster):
+    if not cluster.get_metric("host-0", "blocknat_fast_path_enabled"):
+        pytest.skip("only the fast path forwards without the agent")
+    cluster.apply_manifest(settings={"host_timeout": f"{HOST_TIMEOUT}s"})
+    return EchoFlow(cluster)
+
+
+def test_idle_flow_survives_a_pause_of_its_agent_beyond_host_timeout(cluster, kernel_flow):
+    cluster.run_cli("dev", "pause", "host-0")
+    time.sleep(2.5 * HOST_TIMEOUT)
+    assert kernel_flow.is_alive()
+    cluster.run_cli("dev", "resume", "host-0")
+    kernel_flow.run_traffic(2)
+
+    assert kernel_flow.is_alive()
+
+
+@pytest.mark.parametrize("fault", ["partition", "vm_deletion"])
+def test_host_with_a_dead_agent_keeps_its_leases_until_a_further_fault(cluster, kernel_flow, fault):
+    cluster.run_cli("dev", "kill", "host-0")
+    kernel_flow.run_traffic(2 * HOST_TIMEOUT)
+    assert kernel_flow.is_alive() and count_leased_blocks(cluster) > 0
+
+    if fault == "partition":
+        connect_nodes(cluster, ["host-0"], "partition")
+    else:
+        cluster.run_cli("delete", "vm", "vm-0", "--yes")
+
+    wait_until(lambda: count_leased_blocks(cluster) == 0, timeout=60, description="the revocation")
+    wait_until(lambda: not kernel_flow.is_alive(), description="the fence")

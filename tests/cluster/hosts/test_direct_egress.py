@@ -5,6 +5,7 @@ import socket
 
 import pytest
 
+from audit.underlay import Underlay
 from dev_cluster import KERNEL_VERSION, wait_until
 from repository import BLOCKNAT
 from tcp_pairs import SERVER_ADDRESS
@@ -103,7 +104,8 @@ def assert_revoked_host_sends_nothing(cluster, fault):
         exchange.send_request()
         return cluster.run_cli("get", "leases", "--host", "host-0").stdout.count("quarantined")
 
-    wait_until(is_quarantined, timeout=60)
+    with Underlay(cluster).drop_kernel_echoes("host-0"):
+        wait_until(is_quarantined, timeout=60)
     assert exchange.send_request() is None
 
 

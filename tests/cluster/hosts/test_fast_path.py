@@ -15,6 +15,7 @@ import time
 
 import pytest
 
+from audit.underlay import Underlay
 from dev_cluster import KERNEL_VERSION, wait_until
 from repository import BINARY_DIRECTORY, BLOCKNAT
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
@@ -384,7 +385,8 @@ def test_fence_stops_the_flow_of_a_paused_agent(start_cluster):
         flow.client.sendto(b"keeps the flow installed", flow.server.getsockname())
         return list_lease_ids(cluster, "host-0", "quarantined")
 
-    wait_until(is_quarantined)
+    with Underlay(cluster).drop_kernel_echoes("host-0"):
+        wait_until(is_quarantined)
 
     initial_count = cluster.get_metric("border-0", "blocknat_border_drops_total", reason="lease_mismatch")
     assert flow.count_open_directions() == 0
