@@ -119,6 +119,7 @@ MonotonicTime AgentCore::get_next_deadline() const {
 Status AgentCore::resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
                               MonotonicTime current_time) {
   BLOCKNAT_RETURN_IF_ERROR(hosts_.at(host_index)->resume(checkpoint, current_time));
+  borders_.assume_inherited_relays(current_time);
   index_host(host_index);
   schedule_host(host_index, current_time);
   apply_border_changes(current_time);

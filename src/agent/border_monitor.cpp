@@ -372,6 +372,7 @@ void BorderMonitor::scan_borders(MonotonicTime current_time) {
 void BorderMonitor::send_path_checks(MonotonicTime current_time) {
   // Relaying would add to the load of congested borders.
   const bool may_relay = !is_congested() && count_forwarding_borders() > 0;
+  const bool may_have_inherited_relays = current_time < inherited_relay_end_time_;
   bool has_new_silence = false;
   for (Border& border : borders_) {
     if (!border.is_silent || current_time < border.next_path_check_time) {
@@ -383,7 +384,7 @@ void BorderMonitor::send_path_checks(MonotonicTime current_time) {
     border.next_path_check_time =
         current_time + (border.timed_path_check_count > 0 ? kProbeTimeout : kPathCheckInterval);
     if (may_relay) {
-      send_path_check(border);
+      send_path_check(border, /*uses_every_border=*/is_first_check && may_have_inherited_relays);
       if (!is_first_check) {
         border.relay_end_time = current_time + tunnel::PathCheck::kLifetime;
       }
@@ -392,16 +393,22 @@ void BorderMonitor::send_path_checks(MonotonicTime current_time) {
   // A recovered border's relay may pass through the silent one. A check gives it another.
   for (Border& border : borders_) {
     if (may_relay && has_new_silence && !border.is_silent && current_time < border.relay_end_time) {
-      send_path_check(border);
+      send_path_check(border, /*uses_every_border=*/false);
       border.relay_end_time = current_time + tunnel::PathCheck::kLifetime;
     }
   }
 }
 
-void BorderMonitor::send_path_check(const Border& border) {
+void BorderMonitor::send_path_check(const Border& border, bool uses_every_border) {
   // Some of the ranked borders may be cut off from that one too.
   const auto& endpoints = selector_.get_selection().endpoints;
-  for (const Endpoint relay : std::set(endpoints.begin(), endpoints.end())) {
+  std::set relays(endpoints.begin(), endpoints.end());
+  for (const Border& other : borders_) {
+    if (uses_every_border && !other.is_silent) {
+      relays.insert(other.endpoint);
+    }
+  }
+  for (const Endpoint relay : relays) {
     if (relay != border.endpoint) {
       tunnel::append_control(tunnel_, relay,
                              tunnel::PathCheck{sender_.host_id, border.endpoint.address});

@@ -74,6 +74,10 @@ class BorderMonitor {
   /// Avoids the border at `source`, which has `revision`, until it reports `required_revision`.
   void mark_lagging(Ipv4Address source, tunnel::LogPosition revision,
                     tunnel::LogPosition required_revision);
+  /// Records that any border may still relay at the request of a previous agent.
+  void assume_inherited_relays(MonotonicTime current_time) {
+    inherited_relay_end_time_ = current_time + tunnel::PathCheck::kLifetime;
+  }
   /// Restarts the timeouts of unanswered probes, whose replies may be waiting in the socket.
   void handle_stall(MonotonicTime current_time);
 
@@ -132,7 +136,9 @@ class BorderMonitor {
   void probe_reply_paths(MonotonicTime current_time);
   void scan_borders(MonotonicTime current_time);
   void send_path_checks(MonotonicTime current_time);
-  void send_path_check(const Border& border);
+  /// A border that passes the check on ends its own relay through `border`. `uses_every_border`
+  /// thus also ends those that a previous agent requested, of which this one knows nothing.
+  void send_path_check(const Border& border, bool uses_every_border);
   void record_late_reply(BorderId border_id);
   Duration scale_interval(Duration interval) const {
     return is_congested() ? kCongestionFactor * interval : interval;
@@ -159,6 +165,7 @@ class BorderMonitor {
   MonotonicTime next_scan_time_;
   TokenBucket scan_budget_;
   TokenBucket log_budget_;
+  MonotonicTime inherited_relay_end_time_ = MonotonicTime::min();
   /// The time of the last call that had one.
   MonotonicTime current_time_;
   BorderId last_late_border_;

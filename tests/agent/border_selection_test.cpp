@@ -138,6 +138,22 @@ TEST_F(BorderSelectionTest, RedirectsARecoveredBordersRelayWhenAnotherBorderFall
   EXPECT_THAT(path_checks, testing::Each(relay.address));
 }
 
+TEST_F(BorderSelectionTest, OnlyAResumedAgentReportsASilentBorderToEveryOther) {
+  const auto count_informed_borders = [&] {
+    path_check_destinations.clear();
+    auto silent_border = border_replies.extract(first_request.border);
+    send_traffic(1s);
+    border_replies.insert(std::move(silent_border));
+    return std::set(path_check_destinations.begin(), path_check_destinations.end()).size();
+  };
+  ASSERT_TRUE(resume_process());
+  send_traffic(200ms);
+  EXPECT_EQ(count_informed_borders(), kBorderCount - 1);
+
+  send_traffic(5s);
+  EXPECT_EQ(count_informed_borders(), kRankedBorderCount);
+}
+
 TEST_F(BorderSelectionTest, AvoidsALaggingBorderWhileAllAreReportedDown) {
   for (const auto& [border, reply] : border_replies) {
     send_notice(get_border_endpoint(1), border, 5s);
