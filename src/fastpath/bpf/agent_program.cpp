@@ -6,6 +6,7 @@
 #include "fastpath/bpf/control_frames.h"
 #include "fastpath/bpf/guest_checksum.h"
 #include "fastpath/bpf/guest_watch.h"
+#include "fastpath/bpf/packet_order.h"
 #include "fastpath/bpf/packet_rewrite.h"
 #include "fastpath/bpf/replies.h"
 
@@ -292,6 +293,26 @@ bool prepare_for_fragmentation(__sk_buff& buffer, const AgentSettings& settings,
          add_missing_udp_checksum(&buffer, state.length) != 0;
 }
 
+/// Leaves an outbound packet to the daemon, and diverts its flow if it has segmentation offload.
+int divert_to_daemon(const __sk_buff& buffer, const PacketState& state) {
+  const auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kMinPacketSize);
+  if (packet != nullptr && get_segment_size(buffer) != 0) {
+    divert_flow(compute_diversion_key(*packet, state.context.vm_index), state.context.time_ns);
+  }
+  return pass_to_daemon(SlowPathReason::PacketType);
+}
+
+/// Returns true if the packet could overtake one that divert_to_daemon has left to a live daemon.
+bool must_follow_diverted_packet(const __sk_buff& buffer, const AgentSettings& settings,
+                                 const PacketState& state) {
+  const flow::Context& context = state.context;
+  const auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kMinPacketSize);
+  // TCP with DF is never diverted, and saves the lookup.
+  return packet != nullptr && (!packet->is_tcp() || !packet->ip.has_dont_fragment()) &&
+         context.time_ns <= settings.daemon_deadline_ns &&
+         is_flow_diverted(compute_diversion_key(*packet, context.vm_index), context.time_ns) != 0;
+}
+
 /// Handles an IPv4 frame from the port's guest to its gateway. Only UDP segments, which may be
 /// tracked twice, are left to the daemon after a change of their flow.
 int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
@@ -308,7 +329,7 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   }
   const bool has_udp_segments = is_segmented_udp(buffer, context.key.protocol);
   if (has_udp_segments && !can_send_udp_segments(buffer, settings, state)) {
-    return pass_to_daemon(SlowPathReason::PacketType);
+    return divert_to_daemon(buffer, state);
   }
   flow::VmState* vm = find_attached_vm(port, state);
   if (vm == nullptr ||
@@ -330,6 +351,10 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   }
   if (has_udp_segments ? vm->has_shared_identifications
                        : !prepare_for_fragmentation(buffer, settings, state, *vm)) {
+    return divert_to_daemon(buffer, state);
+  }
+  // UDP segments must reach the check of their route, which may renew the diversion.
+  if (!has_udp_segments && must_follow_diverted_packet(buffer, settings, state)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
   if (context.key.protocol != IpProtocol::Tcp || (context.segment.flags & kTcpSyn) != 0) {
@@ -342,7 +367,7 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   // The segments of a guest's own tunnel have further headers, and only its MTU bounds them.
   if (has_udp_segments &&
       (next_hop == nullptr || next_hop->mtu < state.interface.max_packet_size)) {
-    return pass_to_daemon(SlowPathReason::PacketType);
+    return divert_to_daemon(buffer, state);
   }
   if (!is_port_unchanged(port, state) ||
       !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {

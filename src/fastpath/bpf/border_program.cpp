@@ -3,6 +3,7 @@
 
 #include "fastpath/bpf/border_maps.h"
 #include "fastpath/bpf/inner_checksum.h"
+#include "fastpath/bpf/packet_order.h"
 #include "fastpath/bpf/xdp_frame.h"
 #include "packet/address_class.h"
 
@@ -139,6 +140,28 @@ int forward_inbound(Buffer& buffer, BorderSettings& settings) {
              : kDrop;
 }
 
+/// Returns true for several tunnel datagrams in one buffer (GSO or GRO), which only the daemon can
+/// split, and for a datagram that could overtake those. Only the datagrams of an agent's socket are
+/// merged, and only they have an outer checksum.
+bool needs_daemon_for_order(const __sk_buff& buffer, const BorderSettings& settings) {
+  const auto* outer = find_header<TunnelHeaders>(buffer, kEthernetHeaderSize,
+                                                 sizeof(TunnelHeaders) + kMinPacketSize);
+  if (outer == nullptr || outer->udp.checksum == 0 ||
+      outer->ip.destination.raw != settings.underlay_address.raw ||
+      outer->ip.protocol != IpProtocol::Udp ||
+      outer->udp.destination_port.raw != settings.underlay_port.raw || !outer->data.is_valid()) {
+    return false;
+  }
+  const uint64_t key = compute_diversion_key(*reinterpret_cast<const PacketHeaders*>(outer + 1),
+                                             outer->data.get_host_id());
+  const auto time_ns = call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
+  if (get_segment_size(buffer) == 0) {
+    return is_flow_diverted(key, time_ns) != 0;
+  }
+  divert_flow(key, time_ns);
+  return true;
+}
+
 /// Returns null unless the border may forward.
 BorderSettings* find_settings() {
   BorderSettings* settings = find_element(settings_map, 0);
@@ -167,7 +190,8 @@ BLOCKNAT_TC_PROGRAM int forward_packet(__sk_buff* context) {
   __sk_buff& buffer = *context;
   BorderSettings* settings = find_settings();
   if (settings == nullptr || buffer.pkt_type != kPacketHost ||
-      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
+      !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders)) ||
+      needs_daemon_for_order(buffer, *settings)) {
     return kContinue;
   }
   return forward_ipv4_frame(buffer, *settings);
