@@ -118,6 +118,28 @@ TEST_F(RevocationTest, IsSuspendedWhileMostHostsAreSilent) {
   EXPECT_TRUE(has_alert("RevocationSuspended"));
 }
 
+TEST_F(RevocationTest, HostsHaveAHostTimeoutToReturnAfterAMassSilence) {
+  const auto set_connected = [&](std::initializer_list<std::size_t> indexes, bool is_connected) {
+    for (const std::size_t index : indexes) {
+      agents[index].is_connected = is_connected;
+    }
+  };
+  for (const Duration outage : {2 * kHostTimeout, kHostTimeout - 1s}) {
+    set_connected({0, 1, 2, 3}, false);
+    run_for(outage);
+    set_connected({0, 1}, true);
+    run_for(kHostTimeout - 1s);
+    set_connected({2, 3}, true);
+    run_for(2 * kHostTimeout);
+    EXPECT_EQ(get_leases().get_leased_count(), 8);
+  }
+  set_connected({0, 1, 2, 3}, false);
+  run_for(2 * kHostTimeout);
+  set_connected({0, 1, 2}, true);
+  run_for(kHostTimeout + 1s);
+  EXPECT_EQ(get_leases().get_leased_count(), 6);
+}
+
 TEST_F(RevocationTest, IsSuspendedWithoutBorderReports) {
   agents[0].is_connected = borders[0].is_connected = borders[1].is_connected = false;
   run_for(2 * kHostTimeout);

@@ -12,6 +12,8 @@ constexpr Duration kStallThreshold = 1s;
 constexpr Duration kMinGaplessPeriod = 1s;
 /// An agent whose controller is unreachable needs up to 4 s to notice and to choose another.
 constexpr Duration kMinMembershipDelay = 6s;
+/// Running hosts are heard within this time, however short `host_timeout` is.
+constexpr Duration kMaxReportInterval = 2s;
 constexpr int kEchoesPerHostTimeout = 10;
 
 bool has_leased_block(const LeaseMap& leases, HostId host_id) {
@@ -68,6 +70,7 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
   std::vector<HostId> expired_hosts;
   std::size_t holder_count = 0;
   std::size_t silent_count = 0;
+  std::size_t overdue_count = 0;
   for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
     const HostId host_id(host.uid());
     if (has_leased_block(view_.get_state().get_leases(), host_id)) {
@@ -75,16 +78,24 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
       ++holder_count;
       // Hosts that fell silent together expire at slightly different times.
       silent_count += silence >= host_timeout / 2 ? 1 : 0;
+      overdue_count += silence >= std::max(host_timeout / 2, kMaxReportInterval) ? 1 : 0;
       if (silence >= host_timeout) {
         expired_hosts.push_back(host_id);
       }
     }
   }
   alert_.reset();
-  const std::optional<std::string> suspension_reason =
+  // The hosts are not all heard at the moment when their network returns.
+  if (is_mass_silence(overdue_count, holder_count)) {
+    recovery_end_time_ = current_time + std::max(host_timeout, kMaxReportInterval);
+  }
+  std::optional<std::string> suspension_reason =
       is_mass_silence(silent_count, holder_count)
           ? fmt::format("{} of {} lease holders are silent", silent_count, holder_count)
           : check_border_coverage(current_time);
+  if (!suspension_reason && current_time < recovery_end_time_) {
+    suspension_reason = "many lease holders were silent within the last host_timeout";
+  }
   if (suspension_reason && !expired_hosts.empty()) {
     alert_ =
         Alert{"RevocationSuspended", fmt::format("{} silent hosts keep their leases, because {}",

@@ -41,6 +41,8 @@ class SilenceMonitor {
   MonotonicTime start_time_;
   MonotonicTime observation_start_time_;
   MonotonicTime check_time_;
+  /// Until then, the hosts may still be returning from a mass silence.
+  MonotonicTime recovery_end_time_ = MonotonicTime::min();
   MonotonicTime echo_time_ = MonotonicTime::min();
   std::vector<std::uint32_t> member_uids_;
   std::optional<Alert> alert_;
