@@ -8,6 +8,9 @@ spent the CPU budget for that, and without a budget the answer was always to ref
 **Fix.** The count stops once too few ports remain to reach the limit, which for a destination with few flows is within about one block.
 Without a budget, it still runs until it has found 32 live flows or probed 2,048 ports.
 
-**Cost.** About 32 more lookups per refusal without a budget. A destination that shares the counter, and has 32 flows among the first ports, can still be refused then.
+**Second fix.** A destination with more flows on the same counter was still refused. Retries toward the last eight destinations that were at the limit now stop at half of the budget's burst,
+so the others get exact counts first.
 
-**Test.** `LimitTest.RetriesAtThePortLimitCauseNoRefusalTowardOtherDestinations`.
+**Cost.** About 32 more lookups per refusal without a budget. A busy destination on that counter can still be refused if its own counts spend the budget, or if more than eight are at the limit.
+
+**Tests.** `LimitTest.RetriesAtThePortLimitCauseNoRefusal*`.

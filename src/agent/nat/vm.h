@@ -131,7 +131,8 @@ class Vm final : public flow::FlowListener {
   Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
   Outcome open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
                     bool is_overloaded);
-  bool is_at_port_limit(flow::Context context);
+  bool is_at_port_limit(const flow::Context& context);
+  bool count_to_port_limit(flow::Context context, bool has_budget);
   flow::OpenResult search_all_ports(flow::Context& context);
   bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
@@ -175,6 +176,8 @@ class Vm final : public flow::FlowListener {
   /// and waiting packets are tried again.
   MonotonicTime release_time_;
   MonotonicTime search_time_;
+  /// The hashes of the last destinations that is_at_port_limit found at the limit.
+  std::array<std::uint64_t, 8> limited_destination_hashes_{};
   /// The TCP and datagram ports at the last search of all ports.
   std::uint32_t searched_port_count_ = 0;
   MonotonicTime resize_time_;

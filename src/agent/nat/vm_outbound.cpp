@@ -129,11 +129,29 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
   return Outcome::Handled;
 }
 
+/// Retries toward a destination at the limit get half of the budget's burst, so that they leave the
+/// rest to the destinations that share its counter.
+bool Vm::is_at_port_limit(const flow::Context& context) {
+  const std::uint64_t hash =
+      flow::compute_destination_hash(context.key, get_state().hash_seed).value;
+  auto& hashes = limited_destination_hashes_;
+  const auto entry = std::ranges::find(hashes, hash);
+  const bool is_retry = entry != hashes.end();
+  const bool has_budget = search_time_ <= host_.current_time + kSearchBurst / (is_retry ? 2 : 1);
+  const bool is_limited = count_to_port_limit(context, has_budget);
+  if (is_retry && !is_limited) {
+    *entry = 0;
+  } else if (!is_retry && is_limited && has_budget) {
+    std::shift_right(hashes.begin(), hashes.end(), 1);
+    hashes.front() = hash;
+  }
+  return is_limited;
+}
+
 /// Counts the live flows to the packet's destination, until too few ports remain to reach the
 /// limit. Without a budget for searches, it assumes the limit for a destination that has many
 /// flows.
-bool Vm::is_at_port_limit(flow::Context context) {
-  const bool has_budget = search_time_ <= host_.current_time + kSearchBurst;
+bool Vm::count_to_port_limit(flow::Context context, bool has_budget) {
   std::uint32_t remaining_count = 0;
   for (const auto& [lease_id, range] : ports_.get_ranges()) {
     remaining_count += range.ports.count;

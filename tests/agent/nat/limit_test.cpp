@@ -1,5 +1,6 @@
 // A limit refuses only what exceeds it now.
 
+#include "agent/flow/table.h"
 #include "tests/agent/nat/translator_fixture.h"
 
 namespace blocknat::nat {
@@ -89,6 +90,26 @@ TEST_F(LimitTest, RetriesAtThePortLimitCauseNoRefusalTowardOtherDestinations) {
     ASSERT_TRUE(send_datagram(vm, 1, {kOtherServer.address, port})) << "port=" << port;
   }
   EXPECT_TRUE(open_udp_flows(vm, 1).empty());
+}
+
+TEST_F(LimitTest, RetriesAtThePortLimitCauseNoRefusalTowardABusyDestinationWithTheSameCounter) {
+  gateway.min_ports_per_vm = gateway.max_ports_per_vm = 256;
+  options.min_bucket_count = 1024;
+  reset_translator();
+  grant_blocks(4);
+  ASSERT_EQ(open_udp_flows(vm, 256).size(), 256U);
+  const auto get_counter_index = [state = store->find_state(vm)](Endpoint server) {
+    const flow::Key key{0, server.address.get_value(), 0, server.port, IpProtocol::Udp};
+    return flow::compute_destination_hash(key, state->hash_seed)
+        .get_bucket_index(state->tables.bucket_count);
+  };
+  Endpoint other_server{kOtherServer.address, 1000};
+  while (get_counter_index(other_server) != get_counter_index(kServer)) {
+    ++other_server.port;
+  }
+  ASSERT_TRUE(open_udp_flows(vm, 1000).empty());
+
+  EXPECT_EQ(open_udp_flows(vm, 150, other_server).size(), 150U);
 }
 
 }  // namespace
