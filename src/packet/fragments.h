@@ -56,6 +56,12 @@ class Reassembler {
 
   MonotonicTime get_next_deadline() const;
 
+  /// Returns whether an incomplete datagram began less than kMaxReorderingTime ago.
+  bool has_recent_datagram(MonotonicTime current_time) const {
+    return !datagrams_.empty() &&
+           current_time < datagrams_.back().deadline - timeout_ + kMaxReorderingTime;
+  }
+
   /// Returns the number of incomplete datagrams that were discarded.
   std::uint64_t get_discarded_count() const { return discarded_count_; }
 

@@ -123,7 +123,11 @@ class Translator {
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);
 
   /// Returns true while a first packet waits for a port or for a larger table.
-  bool has_pending_packets() const { return host_.pending_cost != 0; }
+  bool has_pending_packets() const {
+    return host_.pending_cost != 0 ||
+           host_.outbound_fragments.has_recent_datagram(host_.current_time) ||
+           host_.inbound_fragments.has_recent_datagram(host_.current_time);
+  }
   /// Sends or refuses each of those packets now.
   void flush_pending_packets(MonotonicTime current_time);
 

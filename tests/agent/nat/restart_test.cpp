@@ -1,5 +1,7 @@
 // A translator that takes over the tables of one that was killed.
 
+#include "packet/build.h"
+#include "packet/fragments.h"
 #include "tests/agent/nat/translator_fixture.h"
 
 namespace blocknat::nat {
@@ -105,6 +107,21 @@ TEST_F(RestartTest, SharedBlockKeepsItsImportedFlowsAndDrains) {
 }
 
 using HandoverTest = TranslatorTest;
+
+TEST_F(HandoverTest, FragmentIsPendingWhileTheRestOfItsDatagramMayBeInFlight) {
+  std::array<std::uint8_t, 2000> buffer{};
+  const std::span datagram =
+      build_udp_packet(buffer, {kVmAddress, 4000}, kServer, std::vector<std::uint8_t>(1000));
+  std::vector<Bytes> fragments;
+  fragment_packet(datagram, 600,
+                  [&](auto fragment) { fragments.emplace_back(fragment.begin(), fragment.end()); });
+
+  send_outbound(vm, fragments.front());
+
+  EXPECT_TRUE(translator->has_pending_packets());
+  advance_time(1s);
+  EXPECT_FALSE(translator->has_pending_packets());
+}
 
 TEST_F(HandoverTest, FlushRefusesThePacketsThatWaitForAPort) {
   EXPECT_FALSE(send_datagram(vm, 1));
