@@ -23,6 +23,7 @@ Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options
   return DatagramSocket::open({.local = {options.underlay.address, port},
                                .max_bundle_size = options.routers.empty() ? 0 : kMaxDatagramSize,
                                .offloads_segmentation = options.routers.empty(),
+                               .counts_each_loss = true,
                                .shares_port = options.worker_count > 1});
 }
 

@@ -124,7 +124,7 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::adopt(FileDescriptor des
     return make_system_error("cannot read the address of descriptor {}", descriptor.get());
   }
   options.local = to_endpoint(address);
-  const int uses_gro = options.offloads_segmentation ? 1 : 0;
+  const int uses_gro = options.offloads_segmentation && !options.counts_each_loss ? 1 : 0;
   set_socket_option(descriptor.get(), SOL_UDP, UDP_GRO, uses_gro);
   return std::unique_ptr<DatagramSocket>(new DatagramSocket(std::move(descriptor), options));
 }

@@ -30,6 +30,8 @@ struct DatagramSocketOptions {
   /// Sends consecutive large datagrams of one size and peer with UDP_SEGMENT, and receives with
   /// UDP_GRO. The datagrams on the wire stay the same. For unbundled traffic.
   bool offloads_segmentation = false;
+  /// Turns UDP_GRO off again. The kernel counts a merged message that overflows the queue as one.
+  bool counts_each_loss = false;
   /// Sets SO_REUSEPORT, so that several workers can bind `local`.
   bool shares_port = false;
 };
