@@ -16,4 +16,4 @@ break every flow that only needs DF.
 **Cost.** Until its flows from 0.1.0 end, such a VM sends packets over 576 bytes without DF, and UDP with segmentation offload, through user space. In the last case above,
 datagrams that exceed the path's MTU fail with an error until the application uses a new socket.
 
-**Tests.** `SharedIdentificationsTest`.
+**Tests.** `SharedIdentificationsTest`, `ChecksumOffloadTest.VmWithASharedBlockOnAnotherAddressGetsNoIdentificationFromTheKernel`.

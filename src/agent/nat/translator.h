@@ -122,7 +122,8 @@ class Translator {
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);
 
-  /// Returns true while a first packet waits for a port or for a larger table.
+  /// Returns true while a first packet waits for a port or for a larger table, or a recent
+  /// fragment for the rest of its datagram.
   bool has_pending_packets() const {
     return host_.pending_cost != 0 ||
            host_.outbound_fragments.has_recent_datagram(host_.current_time) ||

@@ -76,3 +76,6 @@ def test_leader_with_a_wrong_clock_uses_the_median_of_the_controllers(create_clu
     # `lookup` uses the same times as `changes`.
     change_time = datetime.datetime.fromisoformat(cluster.get_json("changes", "--name", "vm-1")["changes"][0]["time"])
     assert abs(change_time.timestamp() - time.time()) < CLOCK_OFFSET_SECONDS / 2
+    # Both remaining controllers have a wrong clock, which must not be the origin of a relative time.
+    lookup_time = datetime.datetime.fromisoformat(cluster.get_json("lookup", "203.0.113.1:2000", "--at", "2s")["at"])
+    assert abs(lookup_time.timestamp() - time.time()) < CLOCK_OFFSET_SECONDS / 2
