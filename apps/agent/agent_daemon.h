@@ -13,6 +13,7 @@
 #include "agent_runtime/tunnel_sender.h"
 #include "apps/agent/configuration.h"
 #include "attachment/device_manager.h"
+#include "io/clock.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/http/http.h"
 #include "io/session/session.h"
@@ -29,7 +30,9 @@ class AgentDaemon final : private AgentEnvironment {
   static Result<std::unique_ptr<AgentDaemon>> start(EventLoop& loop, Configuration configuration,
                                                     const proto::HandoverProcess* inherited_state);
 
-  bool has_pending_packets() const { return core_->has_pending_packets(); }
+  bool has_pending_packets() const {
+    return core_->has_pending_packets() || core_->has_recent_fragment(get_monotonic_time());
+  }
   /// Sends or refuses the packets that wait for a port, and returns the descriptors for a
   /// successor. The daemon may continue only if none uses them.
   proto::HandoverProcess export_state();

@@ -74,6 +74,11 @@ class AgentCore {
 
   /// See the methods of Translator. A successor does not inherit these packets.
   bool has_pending_packets() const;
+  bool has_recent_fragment(MonotonicTime current_time) const {
+    return std::ranges::any_of(hosts_, [&](const auto& host) {
+      return host->get_translator().has_recent_fragment(current_time);
+    });
+  }
   void flush_pending_packets(MonotonicTime current_time);
 
   void handle_timeout(MonotonicTime current_time);

@@ -122,12 +122,12 @@ class Translator {
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);
 
-  /// Returns true while a first packet waits for a port or for a larger table, or a recent
-  /// fragment for the rest of its datagram.
-  bool has_pending_packets() const {
-    return host_.pending_cost != 0 ||
-           host_.outbound_fragments.has_recent_datagram(host_.current_time) ||
-           host_.inbound_fragments.has_recent_datagram(host_.current_time);
+  /// Returns true while a first packet waits for a port or for a larger table.
+  bool has_pending_packets() const { return host_.pending_cost != 0; }
+  /// Returns true while the rest of a partly reassembled datagram may be in flight.
+  bool has_recent_fragment(MonotonicTime current_time) const {
+    return host_.outbound_fragments.has_recent_datagram(current_time) ||
+           host_.inbound_fragments.has_recent_datagram(current_time);
   }
   /// Sends or refuses each of those packets now.
   void flush_pending_packets(MonotonicTime current_time);

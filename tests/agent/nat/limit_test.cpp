@@ -109,7 +109,7 @@ TEST_F(LimitTest, RetriesAtThePortLimitCauseNoRefusalTowardABusyDestinationWithT
   }
   ASSERT_TRUE(open_udp_flows(vm, 1000).empty());
 
-  EXPECT_EQ(open_udp_flows(vm, 150, other_server).size(), 150U);
+  EXPECT_EQ(open_udp_flows(vm, 255, other_server).size(), 255U);
 }
 
 }  // namespace

@@ -118,9 +118,8 @@ TEST_F(HandoverTest, FragmentIsPendingWhileTheRestOfItsDatagramMayBeInFlight) {
 
   send_outbound(vm, fragments.front());
 
-  EXPECT_TRUE(translator->has_pending_packets());
-  advance_time(1s);
-  EXPECT_FALSE(translator->has_pending_packets());
+  EXPECT_TRUE(translator->has_recent_fragment(current_time));
+  EXPECT_FALSE(translator->has_recent_fragment(current_time + 1s));
 }
 
 TEST_F(HandoverTest, FlushRefusesThePacketsThatWaitForAPort) {
