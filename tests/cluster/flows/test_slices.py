@@ -69,6 +69,17 @@ def test_vm_that_replaces_the_owner_of_a_slice_gets_its_floor(sliced_cluster):
     assert_opens_connections(sliced_cluster, "web", 256)
 
 
+def test_pool_that_slices_fill_reports_a_vm_without_a_floor(sliced_cluster):
+    fill_pool(sliced_cluster, 256, declare_vms([f"vm-{index}" for index in range(4)], "shop"))
+
+    result = sliced_cluster.run_cli("apply", "--yes", "-f", "-", input=json.dumps(dict(
+        delete=[{"kind": "vm", "name": "vm-0"}], vms=[declare_vm("web", "shop", address="10.0.0.98")])))
+
+    assert "slices fill all 63 blocks" in result.stdout + result.stderr
+    wait_until(lambda: "floor_reduced" in [finding["code"] for finding in sliced_cluster.get_json(
+        "diagnose", "vm", "web")["findings"]], description="the finding")
+
+
 def test_vm_with_a_slice_grows_to_its_port_limit(sliced_cluster):
     sliced_cluster.apply_manifest(gateways=[declare_shop(min_ports_per_vm=128, max_ports_per_vm=1024)],
                                   vms=[declare_vm("web", "shop"), *declare_idle_vms(39, "host-0")])
