@@ -46,7 +46,6 @@ def count_datagrams(receiver, size, timeout):
     return count
 
 
-@mark_known_bug("N22", "a batch of tunnel packets that overflows the socket counts as one drop", is_race=True)
 def test_paused_border_counts_each_lost_packet(create_cluster):
     cluster = start_cluster(create_cluster(), "--borders=1", "--border-argument=--fast-path=off",
                             "--agent-argument=--fast-path=off")
@@ -68,8 +67,8 @@ def test_paused_border_counts_each_lost_packet(create_cluster):
     cluster.run_cli("dev", "resume", "border-0")
 
     lost_count = burst_count * burst_size - count_datagrams(flow.server, 1400, timeout=3)
-    drop_count = count_drops() - initial_count
-    assert_fixed(drop_count >= 0.9 * lost_count, f"lost_count={lost_count}, but drop_count={drop_count}")
+    assert lost_count > 0
+    wait_until(lambda: count_drops() - initial_count >= 0.9 * lost_count, description=f"{lost_count} counted drops")
 
 
 @mark_known_bug("N23", "borders that do not hear each other choose different borders for reassembly")
