@@ -32,7 +32,13 @@ run in 13 would succeed.
 during a fault.
 
 **Limits.** Beyond 16 probes a second per host, each address gets only one a second, so a hold of a few seconds can end
-before the fault shows. A restarted agent begins its sample anew. A fault that is much shorter than a hold may be
-missed, like any single lost packet.
+before the fault shows. That is open: `test_short_hold_on_a_host_with_many_addresses` is expected to fail, and did in 5 of 10 runs. More probes
+would overload the borders of a large region, and stretching the holds to fit the budget would delay every release there. The default timeouts need about one
+probe a second.
+
+A fault that is much shorter than a hold may be missed. It cannot be known, like any single lost packet: nothing shows a loss between two probes.
+
+**Restarts.** A restarted agent began its sample anew, and a hold could end before it had found the fault again. The checkpoint now has the path that the agent is
+[repeating](bug-N131-partial-share-loss.md) (`RestartedAgentKeepsWatchingALostPath`), at the cost of one more checkpoint for each confirmed fault.
 
 **Tests.** `test_router_drops_the_replies_toward_one_border`, and `ReplyPathTest`.

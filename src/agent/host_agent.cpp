@@ -175,6 +175,7 @@ void HostAgent::save_checkpoint() {
   *checkpoint.mutable_view() = view_.export_update();
   leases_.export_state(checkpoint);
   witness_.export_state(checkpoint);
+  partial_losses_.export_state(checkpoint);
   checkpoint.set_has_returned_probe(addresses_.has_answer());
   services_.environment.save_checkpoint(index_, checkpoint);
 }
@@ -191,6 +192,7 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   probe_.revision = view_.get_revision().get_position();
   probe_.revision_hash = static_cast<std::uint32_t>(view_.get_revision().hash);
   witness_.import_state(checkpoint);
+  partial_losses_.import_state(checkpoint, current_time);
   addresses_.inherit_answer(checkpoint.has_returned_probe());
   apply_tunnel_config();
   vms_.apply_config(view_.get_config(), current_time);
@@ -504,6 +506,9 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   }
   for (const auto& [address, duration] : actions.losses) {
     translator_.record_inbound_loss(duration, current_time, address);
+  }
+  if (actions.has_new_lost_path) {
+    save_checkpoint();
   }
 }
 

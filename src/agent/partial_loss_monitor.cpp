@@ -33,6 +33,9 @@ PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat
   for (auto& [public_address, address] : addresses_) {
     collect_lost_probes(address, heartbeat.border_count, current_time);
     sample_count += address.sample ? 1 : 0;
+    if (address.lost_path && address.lost_path->has_fault()) {
+      actions.has_new_lost_path |= !std::exchange(address.lost_path->is_saved, true);
+    }
     if (const std::optional<MonotonicTime> fault_time = find_fault_time(address)) {
       // The fault began before the first lost probe, most probably by less than a quarter hold.
       actions.losses.emplace_back(public_address,
@@ -150,6 +153,25 @@ void PartialLossMonitor::handle_answer(Ipv4Address border_address,
   }
   if (address.tokens.erase(probe.token) != 0 && address.sample) {
     address.sample->border_addresses.insert(border_address);
+  }
+}
+
+void PartialLossMonitor::export_state(proto::HandoverHost& state) const {
+  for (const auto& [public_address, address] : addresses_) {
+    if (address.lost_path) {
+      proto::HandoverLostPath& path = *state.add_lost_paths();
+      path.set_public_address(public_address.get_value());
+      path.set_path_bits(address.lost_path->path_bits);
+    }
+  }
+}
+
+void PartialLossMonitor::import_state(const proto::HandoverHost& state,
+                                      MonotonicTime current_time) {
+  for (const proto::HandoverLostPath& path : state.lost_paths()) {
+    addresses_[Ipv4Address(path.public_address())].lost_path = {
+        .path_bits = path.path_bits() & tunnel::AddressProbe::kPathMask,
+        .start_time = current_time};
   }
 }
 

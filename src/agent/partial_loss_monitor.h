@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "protocol/handover.pb.h"
 #include "protocol/tunnel.h"
 
 namespace blocknat::agent {
@@ -56,6 +57,8 @@ class PartialLossMonitor {
     std::vector<tunnel::AddressProbe> probes;
     /// The arguments for Translator::record_inbound_loss.
     std::vector<std::pair<Ipv4Address, Duration>> losses;
+    /// The caller must save the result of export_state.
+    bool has_new_lost_path = false;
   };
 
   /// `seed` is secret.
@@ -64,6 +67,10 @@ class PartialLossMonitor {
   /// Call it about once a second. A probe that is still unanswered then counts as lost.
   Actions handle_heartbeat(const Heartbeat& heartbeat, MonotonicTime current_time);
   void handle_answer(Ipv4Address border_address, const tunnel::AddressProbe& probe);
+
+  /// A successor repeats the lost probes too. Its own may not find their paths before a hold ends.
+  void export_state(proto::HandoverHost& state) const;
+  void import_state(const proto::HandoverHost& state, MonotonicTime current_time);
 
  private:
   struct Sample {
@@ -83,6 +90,7 @@ class PartialLossMonitor {
     /// Of the unanswered repetitions.
     std::set<std::uint64_t> tokens;
     std::size_t lost_count = 0;
+    bool is_saved = false;
 
     bool has_fault() const { return lost_count >= kMinLossCount; }
   };

@@ -140,6 +140,24 @@ TEST_F(ReplyPathTest, HoldWaitsWhileTheRouterLosesHalfOfTheFlowsTowardOneBorder)
   }
 }
 
+TEST_F(ReplyPathTest, RestartedAgentKeepsWatchingALostPath) {
+  start_with_lease();
+  // One path in 64 is lost, which routine probes find only after several seconds.
+  router_next_hops.resize(64, kFailedBorder);
+  router_next_hops.front() = Endpoint{};
+  advance_time(60s);
+  ASSERT_TRUE(send_request(1));
+  advance_time(60s);
+  for (int round = 0; round < 30; ++round) {
+    ASSERT_TRUE(resume_process());
+    advance_time(60s);
+    ASSERT_TRUE(has_record()) << "round=" << round;
+  }
+  router_next_hops.front() = kFailedBorder;
+  advance_time(3 * kHoldDuration);
+  EXPECT_FALSE(has_record());
+}
+
 TEST_F(ReplyPathTest, RandomLossOfOneProbeInThirtyDelaysNoHoldForLong) {
   const std::vector<Endpoint> next_hops = router_next_hops;
   router_next_hops.clear();

@@ -17,14 +17,20 @@ GATEWAYS = [GATEWAY, declare_gateway("blog", 2, reuse_delay="3s")]
 VMS = [declare_vm("old", "shop"), declare_vm("new", "shop", "host-1"), declare_vm("blog", "blog")]
 FAULT_DURATION = 15
 UDP_PAYLOAD_OFFSET = 28
+# The parity of the port that varies selects the flows, like the hash of a bond with a dead member.
+DEAD_BOND_MEMBER_RULES = "; ".join(f"oifname border0 ip daddr {GATEWAY['addresses'][0]} {match} & 1 == 1 drop"
+                                   for match in ("udp dport", "udp dport 862 udp sport"))
 
 
-def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, payload_size=0):
+def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, payload_size=0, extra_address_count=0):
     """Deletes the VM `old` while `router_rules` drop its streams, and returns how many then reach the VM `new`."""
+    extra_gateways = [declare_gateway(f"extra-{index}", 10 + index) for index in range(extra_address_count)]
+    gateways = GATEWAYS + extra_gateways
+    vms = VMS + [declare_vm(gateway["name"], gateway["name"]) for gateway in extra_gateways]
     manifest_path = tmp_path / "region.json"
-    manifest_path.write_text(json.dumps(dict(gateways=GATEWAYS, vms=VMS)))
+    manifest_path.write_text(json.dumps(dict(gateways=gateways, vms=vms)))
     cluster = create_cluster().start("--hosts", 2, "--borders", border_count, "--controllers", 1, "-f", manifest_path)
-    wait_for_floors(cluster, GATEWAYS, VMS)
+    wait_for_floors(cluster, gateways, vms)
     server = open_udp_socket(cluster, "internet", SERVER_ADDRESS)
     sender = open_udp_socket(cluster, "new")
     scanner = open_udp_socket(cluster, "internet", SERVER_ADDRESS)
@@ -78,11 +84,14 @@ def test_router_drops_the_replies_toward_one_border(create_cluster, tmp_path):
 
 
 def test_router_drops_half_of_the_flows_toward_one_border(create_cluster, tmp_path):
-    # The parity of the port that varies selects the flows, like the hash of a bond with a dead member.
-    match = f"oifname border0 ip daddr {GATEWAY['addresses'][0]}"
-    stream_count = count_misdeliveries(create_cluster, tmp_path, 2, (
-        f"{match} udp dport & 1 == 1 drop; {match} udp dport 862 udp sport & 1 == 1 drop"))
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 2, DEAD_BOND_MEMBER_RULES)
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
+
+
+@mark_known_bug("N44", "a host with many addresses probes too slowly for a hold of a few seconds", is_race=True)
+def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 4, DEAD_BOND_MEMBER_RULES, extra_address_count=8)
+    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
 
 
 @mark_known_bug("N152", "the loss of large replies alone counts as silence", is_race=True)
