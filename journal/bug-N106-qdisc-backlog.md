@@ -26,7 +26,7 @@ the bug after 3 of 16 closes, with gaps of up to 0.5 s. None of 100 processes th
 
 **Cost.** Such a VM has no NAT, and adding the qdisc ends its flows.
 
-**Still open** for a qdisc that is added while the agent is paused or dead, as with any rule (W35), and for a filter that sends replies through an IFB.
+**Still open** for a qdisc that is added while the agent is paused or dead, as with any rule (W35). For an IFB, see N109.
 
 **Tests.** `test_persistent_tap_has_no_nat_while_its_qdisc_can_delay_replies` and `test_agent_empties_the_qdisc_of_a_closed_tap` in
 `tests/cluster/hosts/test_guest_replacement.py`. `test_next_process_on_the_tap_of_a_paused_agent_gets_no_reply_from_its_qdisc` is an expected failure that

@@ -8,8 +8,9 @@ paused, the TAP moved to another bridge, whose guest then got the fast path's re
 **Fix.** It watches every bridge of its TAPs. The program keeps one watch for each bridge, so the TAP's own watch must register again
 after a guest's port has come and gone.
 
-**Not covered.** A TAP without a bridge that joins one deletes no forwarding entry. The fast path's replies follow it until the agent runs.
+A TAP without a master that joins a bridge deletes no forwarding entry, so no watch can notice that. It takes the `user_space` path, which checks the
+TAP's master before each batch.
 
-**Cost.** Such a bridge gets the static entry too.
+**Cost.** Such a bridge gets the static entry too. A `tap:` interface without a master has no fast path.
 
-**Test.** `test_no_reply_follows_a_tap_that_was_the_only_port_of_its_bridge` in `tests/cluster/hosts/test_guest_replacement.py`.
+**Tests.** `test_no_reply_follows_a_tap_that_was_the_only_port_of_its_bridge` and `test_no_reply_follows_a_tap_without_a_bridge_that_joins_one` in `tests/cluster/hosts/test_guest_replacement.py`.

@@ -13,7 +13,11 @@ next guest's gate.
 A deadline before each call, as the borders use, only moves the window. A tc egress program would need a qdisc before Linux 6.6, which
 conflicts with libvirt's. The header's length hint was the first candidate, but its largest value is valid in a frame of 64 KiB.
 
-**Not covered.** An agent without BPF has no watch. A thread that Linux preempts inside the call has already read the byte.
+**Still open** for an agent without BPF: only a BPF program can change that byte from the closing process's call.
+`test_agent_without_bpf_that_is_stopped_before_its_write_delivers_no_reply` is expected to fail.
+
+A thread that Linux preempts inside the call has already read the byte, as the fast path has already checked the watch. No signal stops a thread there,
+and no hook follows that an agent could use (N106), so this has neither a fix nor a test.
 
 **Cost.** A reply in user space takes a `writev` of three buffers instead of a `write`. Not timed.
 

@@ -25,8 +25,11 @@ therefore static and sticky.
 Rejected: sending replies to the guest's port itself would skip the bridge's rules. Watching one entry instead of the whole bridge needs
 that entry's address, which no tracepoint reports before its deletion.
 
-**Not covered.** A switch other than a Linux bridge is invisible. The guest's entry is learned, not static, from its first frame
-until the agent's next pass, which is up to 1 s after a change of its MAC address.
+**Before the entry is static.** That takes a pass after the guest's first frame, and up to 1 s after a change of its MAC address. Its packets now wait
+for that pass, and the fast path stays off (`test_guest_of_the_agents_tap_has_no_flow_before_its_bridge_entry_is_static`).
+
+**Cannot be told apart.** Behind a switch other than a Linux bridge, Linux shows the agent neither the ports nor their changes. A guest with another MAC
+address ends the flows at its first frame; a silent one, or one with the same address, leaves no trace on the agent's TAP.
 
 **Cost.** Replacing the port ends the flows, even if the guest is the same. One `epoll_wait` for each batch in user space, not timed.
 After an operator has deleted an entry of that bridge, replies stop until the agent's next pass.

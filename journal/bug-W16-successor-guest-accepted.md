@@ -34,7 +34,8 @@ alternative name, as the libvirt hook sets it, passes that on.
 
 - A daemon without BPF that is stopped between its check of the guest and its `write` still sends that one batch. See N81.
 - In the first 3 s of a partition, the successor of a guest that sent nothing is accepted. Waiting for a new answer would delay the
-  first packet of every guest whose device has just joined its bridge.
+  first packet of every guest whose device has just joined its bridge. The successor gets no old reply.
+  `test_host_that_has_just_lost_its_controller_accepts_no_successor_of_a_silent_guest` is expected to fail.
 
 ## A power loss after a change of the gateway
 

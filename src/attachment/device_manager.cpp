@@ -46,11 +46,12 @@ bool is_silent_guest(const proto::Vm& vm, EthernetPort& port) {
   return is_guest_pinned(vm) && get_guest_mac_address(port) == MacAddress{};
 }
 
-bool allows_forwarding(const Binding& binding) {
-  return binding.watch_index != 0 && !binding.is_tap_closed;
-}
-
 }  // namespace
+
+bool DeviceManager::Device::may_forward() const {
+  return request.binding && request.binding->watch_index != 0 && !request.binding->is_tap_closed &&
+         awaited_publication == 0 && bridge_entry_publication == 0;
+}
 
 DeviceManager::DeviceManager(EventLoop& loop, ReconcilerOptions options, Handlers handlers)
     : loop_(loop),
@@ -86,17 +87,16 @@ void DeviceManager::attach_fast_path(const Device& device) {
   }
   const bool is_bridge_port =
       binding->bridge_index != 0 && binding->path != PacketPath::GatewayPort;
-  fast_path_->attach_vm(
-      {.vm_id = device.get_id(),
-       .interface_index = binding->port_index,
-       .mtu = binding->mtu,
-       .may_redirect_to_peer = binding->may_redirect_to_peer,
-       .is_own_tap = device.is_own_tap,
-       .bridge_port_socket = is_bridge_port ? device.port->get_descriptor() : -1,
-       .gateway = &device.port->get_gateway(),
-       .watch_index = binding->watch_index,
-       .device_id = binding->device_id,
-       .may_forward = allows_forwarding(*binding) && device.awaited_publication == 0});
+  fast_path_->attach_vm({.vm_id = device.get_id(),
+                         .interface_index = binding->port_index,
+                         .mtu = binding->mtu,
+                         .may_redirect_to_peer = binding->may_redirect_to_peer,
+                         .is_own_tap = device.is_own_tap,
+                         .bridge_port_socket = is_bridge_port ? device.port->get_descriptor() : -1,
+                         .gateway = &device.port->get_gateway(),
+                         .watch_index = binding->watch_index,
+                         .device_id = binding->device_id,
+                         .may_forward = device.may_forward()});
 }
 
 void DeviceManager::start_resumption(const proto::FlowOwners& owners) {
@@ -592,6 +592,10 @@ bool DeviceManager::accept_guest(Device& device) {
   }
   if (std::exchange(device.request.guest_mac_address, mac_address) != mac_address) {
     schedule_publication(has_station_changed ? kStationChangeDelay : 0s);
+    if (device.is_own_tap) {
+      device.bridge_entry_publication = publication_count_ + 1;
+      update_forwarding(device);
+    }
     if (device.owner) {
       device.owner->mac_address = mac_address;
       device.owner->previous_mac_address = {};
@@ -654,8 +658,18 @@ void DeviceManager::finish_pass(std::uint64_t publication) {
     if (device->tap_check_publication <= publication) {
       finish_tap_check(*device);
     }
+    if (device->bridge_entry_publication != 0 && device->bridge_entry_publication <= publication) {
+      device->bridge_entry_publication = 0;
+      update_forwarding(*device);
+    }
   }
   release_packets();
+}
+
+void DeviceManager::update_forwarding(const Device& device) {
+  if (fast_path_ != nullptr) {
+    fast_path_->set_forwarding(device.get_id(), device.may_forward());
+  }
 }
 
 void DeviceManager::set_awaited_publication(Device& device, std::uint64_t publication) {
@@ -664,10 +678,7 @@ void DeviceManager::set_awaited_publication(Device& device, std::uint64_t public
   if (device.owner) {
     device.owner->has_unsaved_pin = publication != 0;
   }
-  if (const std::optional<Binding>& binding = device.request.binding;
-      fast_path_ != nullptr && binding) {
-    fast_path_->set_forwarding(device.get_id(), allows_forwarding(*binding) && publication == 0);
-  }
+  update_forwarding(device);
 }
 
 void DeviceManager::finish_save(SaveResult result) {
@@ -694,7 +705,8 @@ void DeviceManager::finish_save(SaveResult result) {
 // The check must follow the read. A power loss could lose the record of a guest that has used its
 // gateway.
 bool DeviceManager::must_hold_packets(const Device& device) {
-  return !has_bound_guest(device) || (device.awaited_publication != 0 && !device.has_save_failed);
+  return !has_bound_guest(device) || device.bridge_entry_publication != 0 ||
+         (device.awaited_publication != 0 && !device.has_save_failed);
 }
 
 void DeviceManager::hold_packets(Device& device, Packets packets) {

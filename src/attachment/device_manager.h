@@ -99,6 +99,8 @@ class DeviceManager {
  private:
   struct Device {
     VmId get_id() const { return VmId(request.vm->attachment_id()); }
+    /// Returns VmAttachment::may_forward.
+    bool may_forward() const;
 
     VmRequest request;
     /// Exactly one of these two is set.
@@ -125,6 +127,9 @@ class DeviceManager {
     std::uint64_t awaited_publication = 0;
     /// That write has failed, or has taken until a `hold_deadline`.
     bool has_save_failed = false;
+    /// The guest of the agent's TAP has no NAT until the pass after this publication has made its
+    /// entry in their bridge static.
+    std::uint64_t bridge_entry_publication = 0;
     /// The port is not read until the pass after this publication shows whether its TAP is open.
     std::uint64_t tap_check_publication = 0;
   };
@@ -165,6 +170,7 @@ class DeviceManager {
   void receive_packets(Device& device);
   void finish_tap_check(Device& device);
   void finish_pass(std::uint64_t publication);
+  void update_forwarding(const Device& device);
   void set_awaited_publication(Device& device, std::uint64_t publication);
   void finish_save(SaveResult result);
   bool must_hold_packets(const Device& device);

@@ -129,6 +129,15 @@ InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::Pi
   return policy;
 }
 
+bool HostPolicy::has_tc_filters(const Link& link) const {
+  return std::ranges::any_of(
+      get_disciplines(link.index), [&](const QueueingDiscipline& discipline) {
+        return discipline.parent == TC_H_INGRESS &&
+               (has_foreign_filters(link, TC_H_MIN_INGRESS) ||
+                (discipline.kind == "clsact" && has_foreign_filters(link, TC_H_MIN_EGRESS)));
+      });
+}
+
 std::span<const QueueingDiscipline> HostPolicy::get_disciplines(unsigned interface_index) const {
   const auto entry = disciplines_.find(interface_index);
   return entry == disciplines_.end() ? std::span<const QueueingDiscipline>() : entry->second;

@@ -50,28 +50,46 @@ auto make_forwarding_error(const proto::Vm& vm) {
   return make_error("the gateway port of interface {} does not forward yet", vm.interface());
 }
 
-/// Linux can keep a qdisc's backlog when a TAP is closed, and nothing after the qdisc can check the
-/// guest (P1). A TAP never stops its queue, so only a qdisc that delays packets has a backlog.
-Status check_guest_disciplines(const proto::Vm& vm, const Link& guest_link,
-                               const HostPolicy& policy) {
+/// Returns the interface's first qdisc that can delay packets, or null. A TAP never stops its
+/// queue, so no other qdisc has a lasting backlog.
+const QueueingDiscipline* find_shaper(const Link& link, const HostPolicy& policy) {
   constexpr auto kWorkConservingKinds =
       std::to_array<std::string_view>({"bfifo", "codel", "fq_codel", "mq", "multiq", "noqueue",
                                        "pfifo", "pfifo_fast", "pfifo_head_drop", "prio", "sfq"});
+  for (const QueueingDiscipline& discipline : policy.get_disciplines(link.index)) {
+    if (discipline.parent != TC_H_INGRESS && discipline.handle != 0 &&
+        std::ranges::count(kWorkConservingKinds, discipline.kind) == 0) {
+      return &discipline;
+    }
+  }
+  return nullptr;
+}
+
+/// A qdisc's backlog can outlast the process on a persistent TAP, and nothing after the qdisc can
+/// check the guest (P1). Any tc filter of the TAP may redirect to any IFB.
+Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const LinkTable& links,
+                           const HostPolicy& policy) {
   if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
     return {};
   }
-  for (const QueueingDiscipline& discipline : policy.get_disciplines(guest_link.index)) {
-    if (discipline.parent == TC_H_INGRESS || discipline.handle == 0 ||
-        std::ranges::count(kWorkConservingKinds, discipline.kind) != 0) {
-      continue;
-    }
+  if (const QueueingDiscipline* shaper = find_shaper(guest_link, policy)) {
     if (!guest_link.has_carrier) {
       std::ignore = sync_link_state(guest_link.index);  // Discards the backlog from before.
     }
     return make_error(
         "the qdisc {} of the persistent TAP {} could pass replies to its next process; use a "
         "policer instead, or let the guest's process create the TAP",
-        discipline.kind, guest_link.name);
+        shaper->kind, guest_link.name);
+  }
+  for (const auto& [index, link] : links.get_links()) {
+    if (link.kind == "ifb" && find_shaper(link, policy) != nullptr &&
+        policy.has_tc_filters(guest_link)) {
+      return make_error(
+          "the persistent TAP {} has a tc filter, and a backlog in the IFB {} could pass to its "
+          "next "
+          "process; let the guest's process create the TAP",
+          guest_link.name, link.name);
+    }
   }
   return {};
 }
@@ -123,6 +141,7 @@ ReconcileResult InterfaceReconciler::reconcile_interfaces() {
   }
   result.vm_interface_drop_count = vm_interface_drops_.get_total();
   result.underlay_drop_count = underlay_drops_.get_total();
+  result.is_complete = policy.has_value();
   result.needs_retry = !policy || gateway_ports_.needs_retry();
   return result;
 }
@@ -264,7 +283,7 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
                      ? merge_policies(state.policy, current_policy)
                      : current_policy;
   const Link& guest_link = find_guest_link(vm, link->index, links);
-  BLOCKNAT_RETURN_IF_ERROR(check_guest_disciplines(vm, guest_link, policy));
+  BLOCKNAT_RETURN_IF_ERROR(check_guest_shapers(vm, guest_link, links, policy));
   Binding binding = make_binding(vm, *link, guest_link);
   if (state.binding && state.binding->guest_id == 0 &&
       state.binding->interface_index == binding.interface_index &&
@@ -282,6 +301,9 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
   }
   binding.path =
       select_packet_path(get_interface_type(vm, *link), state.policy, policy.has_ifb_device());
+  if (is_own_tap(vm) && link->master_index == 0) {
+    binding.path = PacketPath::UserSpace;  // No watch notices that the TAP joins a bridge.
+  }
   binding.may_redirect_to_peer = binding.path == PacketPath::Direct && link->has_remote_peer;
   return binding;
 }

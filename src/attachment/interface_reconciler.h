@@ -55,6 +55,8 @@ struct ReconcileResult {
   /// See InterfaceDropCounter.
   std::uint64_t vm_interface_drop_count = 0;
   std::uint64_t underlay_drop_count = 0;
+  /// False if the kernel's state could not be read.
+  bool is_complete = false;
   /// Whether a transient failure calls for another pass soon.
   bool needs_retry = false;
 };

@@ -102,9 +102,12 @@ void InterfaceWatcher::schedule_pass() {
 void InterfaceWatcher::run_pass() {
   ReconcileResult result = reconciler_.value().reconcile_interfaces();
   const Duration delay = result.needs_retry ? kRetryInterval : kPollInterval;
+  const bool is_complete = result.is_complete;
   on_result_(std::move(result));
-  for (const std::function<void()>& callback : std::exchange(pass_callbacks_, {})) {
-    callback();
+  if (is_complete) {
+    for (const std::function<void()>& callback : std::exchange(pass_callbacks_, {})) {
+      callback();
+    }
   }
   guests_.value().save_records([](bool /*is_durable*/) {});
   earliest_pass_time_ = get_monotonic_time() + kMinPassGap;

@@ -3,6 +3,8 @@
 #include <bpf/bpf.h>
 #include <linux/if_link.h>
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 #include <sstream>
 #include <thread>
@@ -40,12 +42,34 @@ struct LinkPin {
   std::string name;
 };
 
+std::uint32_t query_program_id(const FileDescriptor& link) {
+  bpf_link_info info;
+  std::memset(&info, 0, sizeof info);  // The kernel reads pointers from every member of the union.
+  std::uint32_t size = sizeof info;
+  return link.is_valid() && bpf_obj_get_info_by_fd(link.get(), &info, &size) == 0 ? info.prog_id
+                                                                                  : 0;
+}
+
+/// Returns true if the interface that now has the target's index lacks the program of `link`. A tcx
+/// link follows its interface to another namespace.
+bool is_on_other_interface(const FileDescriptor& link, const LinkTarget& target) {
+  std::array<std::uint32_t, 64> program_ids{};
+  std::uint32_t program_count = program_ids.size();
+  return target.hook != Hook::Xdp &&
+         bpf_prog_query(static_cast<int>(target.interface_index),
+                        static_cast<bpf_attach_type>(target.hook), 0, nullptr, program_ids.data(),
+                        &program_count) == 0 &&
+         std::ranges::count(std::span(program_ids).first(program_count), query_program_id(link)) ==
+             0;
+}
+
 /// A tcx or XDP link.
 class TcxLink final : public ProgramLink {
  public:
   explicit TcxLink(LinkPin pin) : pin_(std::move(pin)), link_(pin_.find_object()) {}
 
   Status attach(int program_descriptor, const LinkTarget& target) {
+    target_ = target;
     if (link_.is_valid() && set_program(program_descriptor)) {
       return {};
     }
@@ -70,6 +94,9 @@ class TcxLink final : public ProgramLink {
   }
 
   Status set_program(int program_descriptor) override {
+    if (is_on_other_interface(link_, target_)) {
+      bpf_link_detach(link_.get());  // The update then fails, as on a deleted interface.
+    }
     if (bpf_link_update(link_.get(), program_descriptor, nullptr) != 0) {
       return make_system_error("cannot update the tcx link");
     }
@@ -86,6 +113,7 @@ class TcxLink final : public ProgramLink {
  private:
   LinkPin pin_;
   FileDescriptor link_;
+  LinkTarget target_{};
 };
 
 /// A tcx link with LinkTarget::checks_index. A second pin holds its dispatcher's program array. Its
@@ -228,12 +256,7 @@ Result<std::unique_ptr<ProgramLink>> create_link(int program_descriptor, const L
 }
 
 std::uint32_t query_pinned_program_id(const PinDirectory& pins, const LinkTarget& target) {
-  const FileDescriptor link = pins.find_object(format_pin_name(kTcxPrefix, target));
-  bpf_link_info info;
-  std::memset(&info, 0, sizeof info);  // The kernel reads pointers from every member of the union.
-  std::uint32_t size = sizeof info;
-  return link.is_valid() && bpf_obj_get_info_by_fd(link.get(), &info, &size) == 0 ? info.prog_id
-                                                                                  : 0;
+  return query_program_id(pins.find_object(format_pin_name(kTcxPrefix, target)));
 }
 
 void detach_pinned_programs(const PinDirectory& pins,

@@ -188,6 +188,42 @@ def test_no_reply_follows_a_tap_that_was_the_only_port_of_its_bridge(cluster, cr
             assert not successor.captures_reply(flow)
 
 
+@on_one_path
+def test_no_reply_follows_a_tap_without_a_bridge_that_joins_one(cluster, create_guest):
+    declare_own_tap(cluster, create_guest).open_flow()
+    successor = create_guest("second0", SECOND_MAC_ADDRESS, "master br1")
+    with NetworkNamespace.create() as namespace:
+        run_ip_commands(cluster, "host-0", "link set nat0 nomaster",
+                        f"link add eth0 link nat0 netns {namespace.path} type macvlan")
+        namespace.run_script("ip link set eth0 up; ip address add 10.0.0.5/32 dev eth0;"
+                             "ip route add default via 169.254.1.1 dev eth0 onlink")
+        flow = UdpFlow(cluster, namespace.call(lambda: socket.socket(type=socket.SOCK_DGRAM)))
+        for _ in range(10):
+            wait_until(flow.passes_both)
+
+        with set_agent_state(cluster, "paused"):
+            namespace.run_script("ip link delete eth0")
+            run_ip_commands(cluster, "host-0", "link set nat0 master br1")
+            assert not successor.captures_reply(flow)
+
+    assert not successor.captures_reply(flow)
+
+
+@on_one_path
+def test_guest_of_the_agents_tap_has_no_flow_before_its_bridge_entry_is_static(cluster, create_guest):
+    guest = declare_own_tap(cluster, create_guest)
+    guest.open_flow()
+
+    with delay_interface_passes(cluster):
+        guest.namespace.run_script(f"ip link set eth0 address {SECOND_MAC_ADDRESS}")
+        flow = guest.create_flow()
+        assert not any(flow.passes_request() for _ in range(5))
+
+    wait_until(flow.passes_both)
+    assert f"{SECOND_MAC_ADDRESS} dev first0 sticky" in list_bridge_entries(cluster)
+    wait_for_fast_path(cluster, flow.passes_both)
+
+
 def test_no_reply_follows_the_guests_port_of_a_paused_agent_to_its_successor(cluster, create_guest):
     flow = declare_own_tap(cluster, create_guest).open_flow()
 
@@ -484,19 +520,28 @@ def test_requests_in_the_qdisc_of_the_agents_tap_end_with_their_guest(cluster, c
     create_guest("second0", SECOND_MAC_ADDRESS, "master br0").open_flow()
 
 
-def test_requests_in_an_ifb_open_no_flow_after_their_tap_is_closed(cluster):
-    declare_persistent_tap(cluster)
+def open_ifb_flow(cluster, tap):
     cluster.run_in("host-0", "sh", "-ec", f"""
         ip link add shaper up type ifb; tc qdisc replace dev {INTERFACE} ingress
         tc filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper""")
     wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="user_space") == 1)
     cluster.has_fast_path = False
+    return TapFlow(cluster, tap)
+
+
+def fill_ifb(cluster, tap, flow, request_count):
+    cluster.run_in("host-0", *"tc qdisc add dev shaper root tbf rate 8kbit burst 2kb limit 1mb".split())
+    for _ in range(request_count):
+        tap.write(flow.request)
+
+
+def test_requests_in_an_ifb_open_no_flow_after_their_tap_is_closed(cluster):
+    declare_persistent_tap(cluster)
     with open_tap(cluster) as tap:
-        flow = TapFlow(cluster, tap)
-        cluster.run_in("host-0", *"tc qdisc add dev shaper root tbf rate 8kbit burst 2kb limit 1mb".split())
-        for _ in range(80):
-            tap.write(flow.request)
+        flow = open_ifb_flow(cluster, tap)
+        fill_ifb(cluster, tap, flow, request_count=80)
     wait_until(lambda: query_qdisc_backlog(cluster, "shaper") == 0)
+    cluster.run_in("host-0", *"tc qdisc delete dev shaper root".split())
 
     while endpoint := receive_token(flow.server, b"request", timeout=0.5):
         flow.public_endpoint = endpoint
@@ -504,6 +549,21 @@ def test_requests_in_an_ifb_open_no_flow_after_their_tap_is_closed(cluster):
         wait_until(lambda: get_link(cluster, "host-0", INTERFACE)["operstate"] == "UP")
         assert not flow.passes_reply(tap)
         TapFlow(cluster, tap)
+
+
+@on_one_path
+def test_requests_in_an_ifb_open_no_flow_for_the_next_process(cluster):
+    declare_persistent_tap(cluster)
+    with open_tap(cluster) as tap:
+        flow = open_ifb_flow(cluster, tap)
+        fill_ifb(cluster, tap, flow, request_count=900)
+    declare_vm(cluster, "later", "10.0.0.7", "port7")  # This waits for a pass.
+
+    with open_tap(cluster) as tap:
+        for _ in range(100):
+            flow.public_endpoint = receive_token(flow.server, b"request", timeout=0.03) or flow.public_endpoint
+        assert not flow.passes_reply(tap)
+    wait_until(lambda: "a backlog in the IFB shaper" in cluster.run_cli("diagnose", "vm", "web", check=False).stdout)
 
 
 @pytest.mark.parametrize("interface", [INTERFACE, "veth0"])
@@ -598,6 +658,29 @@ def test_veth_in_another_namespace_does_not_end_the_flows_of_the_vm_with_its_ind
     wait_until(flow.passes_reply)
 
 
+@on_one_path
+def test_veth_in_another_namespace_does_not_act_as_the_next_interface_with_its_index(cluster, create_guest):
+    moved_guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS, "index 900")
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    moved_flow = moved_guest.open_flow()
+
+    def count_requests():
+        return cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="outbound")
+
+    with NetworkNamespace.create() as namespace:
+        with set_agent_state(cluster, "dead"):
+            run_ip_commands(cluster, "host-0", f"link set {INTERFACE} netns {namespace.path} index 900 up")
+            guest = create_guest(INTERFACE, SECOND_MAC_ADDRESS, "index 900")
+        flow = guest.open_flow()
+        initial_count = count_requests()
+        wait_until(lambda: flow.passes_both() and count_requests() > initial_count, description="the new link")
+
+        moved_guest.namespace.run_script("ip neigh replace 169.254.1.1 lladdr 02:62:0a:00:00:05 dev eth0")
+        for _ in range(3):
+            assert not moved_flow.passes_request()
+        wait_until(flow.passes_reply)
+
+
 @contextlib.contextmanager
 def trace_agent(cluster, *arguments):
     pid = cluster.get_nodes()["host-0"]["pid"]
@@ -643,10 +726,8 @@ def stop_agent_before_write(cluster, trace_path):
                        "--inject=write,writev:delay_enter=600s")
 
 
-@pytest.mark.parametrize("cluster", FAST_PATH_MODES[1:], indirect=True)
-def test_agent_that_is_stopped_before_its_write_delivers_no_reply_to_the_next_process(cluster, tmp_path):
+def delivers_stopped_write_to_next_process(cluster, trace_path):
     declare_persistent_tap(cluster)
-    trace_path = tmp_path / "trace"
     with open_tap(cluster) as first_tap:
         flow = TapFlow(cluster, first_tap)
 
@@ -657,8 +738,21 @@ def test_agent_that_is_stopped_before_its_write_delivers_no_reply_to_the_next_pr
             second_tap = open_tap(cluster)
 
     with second_tap:
-        assert not receives_text(second_tap, b"late reply")
+        has_reply = receives_text(second_tap, b"late reply")
         TapFlow(cluster, second_tap)
+    return has_reply
+
+
+@pytest.mark.parametrize("cluster", FAST_PATH_MODES[1:], indirect=True)
+def test_agent_that_is_stopped_before_its_write_delivers_no_reply_to_the_next_process(cluster, tmp_path):
+    assert not delivers_stopped_write_to_next_process(cluster, tmp_path / "trace")
+
+
+@mark_known_bug("N81", "without BPF, nothing stops a write that follows the check of the guest", is_race=True)
+def test_agent_without_bpf_that_is_stopped_before_its_write_delivers_no_reply(create_cluster, tmp_path):
+    has_reply = delivers_stopped_write_to_next_process(start_region_without_bpf(create_cluster, tmp_path),
+                                                       tmp_path / "trace")
+    assert_fixed(not has_reply, "the next process received a reply")
 
 
 def start_wrapped_region(create_cluster, directory, agent_script):
@@ -831,6 +925,19 @@ def test_host_without_a_controller_accepts_no_successor_of_a_silent_guest(cluste
     run_ip_commands(cluster, "host-0", f"link delete {INTERFACE}")
 
     wait_for_dropped_request(create_guest(INTERFACE, SECOND_MAC_ADDRESS).create_flow(), cluster)
+
+
+@mark_known_bug("W16", "an answer from before a partition confirms a silent guest's successor for 3 s", is_race=True)
+@on_one_path
+def test_host_that_has_just_lost_its_controller_accepts_no_successor_of_a_silent_guest(cluster, create_guest):
+    create_guest(INTERFACE, FIRST_MAC_ADDRESS)
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    cluster.run_cli("dev", "kill", "controller-0")
+
+    run_ip_commands(cluster, "host-0", f"link delete {INTERFACE}")
+    flow = create_guest(INTERFACE, SECOND_MAC_ADDRESS).create_flow()
+
+    assert_fixed(not any(flow.passes_request() for _ in range(10)), "the successor left through the VM's gateway")
 
 
 @on_one_path
