@@ -95,6 +95,7 @@ def test_guest_is_refused_until_its_address_is_saved(create_cluster, fast_path):
     assert_unsaved_guest_is_refused(cluster)
     cluster.run_cli("dev", "kill", "host-0")
     cluster.run_cli("dev", "start", "host-0")
+    cluster.wait_for_listener("host-0", cluster.get_nodes()["host-0"]["metrics"].rpartition(":")[2])
     assert_unsaved_guest_is_refused(cluster)
     declare_shop_vm(cluster, gateway="lab")
     assert_unsaved_guest_is_refused(cluster)
