@@ -1,11 +1,11 @@
 #include "fastpath/segment_size_recorder.h"
 
 #include <bpf/bpf.h>
-#include <sys/utsname.h>
 
 #include <cstring>
 
 #include "fastpath/bpf/segment_size_maps.h"
+#include "io/device/features.h"
 #include "io/device/interfaces.h"
 #include "io/socket.h"
 
@@ -21,8 +21,7 @@ constexpr unsigned kAllInterfaces = 0;
 }  // namespace
 
 bool SegmentSizeRecorder::is_required() {
-  utsname system{};
-  return uname(&system) == 0 && strverscmp(system.release, "6.2") < 0;
+  return !can_describe_udp_segments();
 }
 
 Result<SegmentSizeRecorder> SegmentSizeRecorder::start() {

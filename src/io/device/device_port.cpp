@@ -7,8 +7,12 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 #include <cerrno>
+#include <mutex>
+#include <optional>
+#include <shared_mutex>
 
 #include "io/clock.h"
+#include "io/device/features.h"
 #include "io/socket.h"
 #include "packet/headers.h"
 
@@ -28,6 +32,23 @@ constexpr std::size_t kBatchByteLimit = 512 << 10;
 
 /// The offload header in three parts, the link-layer header and the segments.
 using FrameBuffers = boost::container::static_vector<iovec, 4 + kMaxMergedCount>;
+
+/// Held exclusively while the socket `descriptor` has no offload headers, and shared by its
+/// writers.
+std::shared_mutex& get_socket_option_mutex(int descriptor) {
+  static std::array<std::shared_mutex, 256> mutexes;
+  return mutexes[static_cast<std::size_t>(descriptor) % mutexes.size()];
+}
+
+/// Returns nothing unless `descriptor` is a packet socket.
+std::optional<unsigned> find_interface_index(int descriptor) {
+  sockaddr_ll address{};
+  socklen_t size = sizeof address;
+  const bool is_packet_socket =
+      getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size) == 0 &&
+      address.sll_family == AF_PACKET;
+  return is_packet_socket ? std::optional<unsigned>(address.sll_ifindex) : std::nullopt;
+}
 
 /// The first of `buffers` starts with an OffloadHeader.
 ssize_t write_buffers(int descriptor, FrameBuffers& buffers, const WriteGate* gate) {
@@ -88,10 +109,13 @@ std::size_t write_packets_before(int descriptor, std::span<const std::uint8_t> l
 
 std::size_t write_packets(int descriptor, std::span<const std::uint8_t> link_header,
                           std::span<const std::span<std::uint8_t>> packets, const WriteGate* gate) {
+  const std::shared_lock lock(get_socket_option_mutex(descriptor));
   return write_packets_before(descriptor, link_header, packets, kNoDeadline, gate);
 }
 
-DevicePort::DevicePort(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
+DevicePort::DevicePort(FileDescriptor descriptor)
+    : descriptor_(std::move(descriptor)),
+      accepts_fragmentation_offload_(find_interface_index(descriptor_.get())) {}
 
 std::span<const std::span<std::uint8_t>> DevicePort::receive_batches(std::size_t batch_count) {
   // The ports of a thread share it, so that it stays in the cache and an idle VM has none.
@@ -100,6 +124,9 @@ std::span<const std::span<std::uint8_t>> DevicePort::receive_batches(std::size_t
       (kMaxBatchCount - batch_count) * kBatchByteLimit + kSpacePerFrame;
   received_.clear();
   arena.clear();
+  // A peek costs a system call. Behind a backlog, it starts only after a frame has needed one.
+  should_peek_ = find_segment_size_ ||
+                 (accepts_fragmentation_offload_ && (has_undescribed_frames_ || !was_batch_full_));
   was_batch_full_ = true;
   for (batch_frame_count_ = 0; batch_frame_count_ < batch_count * kReceiveBatchSize &&
                                arena.get_free_space().size() >= min_free_size;
@@ -108,6 +135,8 @@ std::span<const std::span<std::uint8_t>> DevicePort::receive_batches(std::size_t
     if (size < 0 && errno == EINVAL) {
       // The kernel has dropped a frame whose offload it cannot describe.
       ++counters_.malformed_count;
+      has_undescribed_frames_ = true;
+      should_peek_ |= accepts_fragmentation_offload_;
       continue;
     }
     if (size < 0) {
@@ -158,21 +187,46 @@ std::size_t DevicePort::discard_queued() {
 ssize_t DevicePort::read_frame(std::uint8_t* buffer) {
   const int descriptor = descriptor_.get();
   // A read discards a frame that the kernel cannot describe, and a peek does not.
-  if (!find_segment_size_ || recv(descriptor, buffer, sizeof(OffloadHeader), MSG_PEEK) >= 0) {
+  if (!should_peek_ || recv(descriptor, buffer, sizeof(OffloadHeader), MSG_PEEK) >= 0) {
     return read(descriptor, buffer, kMaxFrameSize);
   }
-  if (errno != EINVAL) {
-    return -1;
+  return errno == EINVAL ? read_undescribed_frame(buffer) : -1;
+}
+
+ssize_t DevicePort::read_undescribed_frame(std::uint8_t* buffer) {
+  has_undescribed_frames_ = true;
+  const int descriptor = descriptor_.get();
+  if (!find_segment_size_ && !std::exchange(has_checked_device_, true)) {
+    // Before Linux 6.2, the frame may hold UDP segments instead, but not on a TAP.
+    accepts_fragmentation_offload_ =
+        is_tap_device(find_interface_index(descriptor).value_or(0)) || can_describe_udp_segments();
+  }
+  if (!find_segment_size_ && !accepts_fragmentation_offload_) {
+    return read(descriptor, buffer, kMaxFrameSize);
   }
   std::uint8_t* frame = buffer + sizeof(OffloadHeader);
+  std::unique_lock lock(get_socket_option_mutex(descriptor));
   set_socket_option(descriptor, SOL_PACKET, PACKET_VNET_HDR, 0);
   const ssize_t size = read(descriptor, frame, kMaxFrameSize - sizeof(OffloadHeader));
   set_socket_option(descriptor, SOL_PACKET, PACKET_VNET_HDR, 1);
+  lock.unlock();
   const std::size_t link_header_size = get_link_header().size();
   if (size < static_cast<ssize_t>(link_header_size + sizeof(Ipv4Header))) {
     return -1;
   }
   const std::span bytes(frame, size);
+  if (!find_segment_size_) {
+    const auto& ip = view_header<Ipv4Header>(frame + link_header_size);
+    if (ip.protocol != IpProtocol::Udp) {
+      errno = EINVAL;
+      return -1;
+    }
+    view_header<OffloadHeader>(buffer) = {
+        .flags = OffloadHeader::kNeedsChecksum,
+        .checksum_start = static_cast<std::uint16_t>(link_header_size + ip.get_header_length()),
+        .checksum_offset = offsetof(UdpHeader, checksum)};
+    return static_cast<ssize_t>(sizeof(OffloadHeader)) + size;
+  }
   view_header<OffloadHeader>(buffer) = {
       .flags = OffloadHeader::kNeedsChecksum,
       .segmentation = OffloadHeader::kSegmentUdp,

@@ -52,7 +52,7 @@ class DevicePort : public PacketPort {
 
   /// For a packet socket whose kernel cannot describe UDP segmentation offload.
   void set_segment_size_lookup(SegmentSizeLookup lookup) { find_segment_size_ = std::move(lookup); }
-  /// If true, reception changes a socket option, so no other thread may write to the descriptor.
+  /// If true, reception often changes a socket option, and then waits for other threads' writes.
   bool has_segment_size_lookup() const { return find_segment_size_ != nullptr; }
 
   /// Drops the frames that are queued for reception and returns their number.
@@ -81,10 +81,18 @@ class DevicePort : public PacketPort {
  private:
   /// Like read(2), with kMaxFrameSize bytes at `buffer`.
   ssize_t read_frame(std::uint8_t* buffer);
+  /// The same for a frame whose offload the kernel cannot describe.
+  ssize_t read_undescribed_frame(std::uint8_t* buffer);
   void add_frame(std::span<std::uint8_t> bytes, PacketArena& arena);
 
   FileDescriptor descriptor_;
   SegmentSizeLookup find_segment_size_;
+  /// A frame that the kernel cannot describe may be a datagram with UDP fragmentation offload.
+  bool accepts_fragmentation_offload_;
+  bool has_checked_device_ = false;
+  bool has_undescribed_frames_ = false;
+  /// Each frame is examined before it is read.
+  bool should_peek_ = false;
   std::size_t batch_frame_count_ = 0;
   bool was_batch_full_ = false;
   std::vector<std::span<std::uint8_t>> received_;

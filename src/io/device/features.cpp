@@ -4,9 +4,11 @@
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <vector>
 
 #include "io/file_descriptor.h"
@@ -86,6 +88,18 @@ Status request_device_feature(const std::string& device, const std::string& feat
   request.blocks.at(index / kFeaturesPerBlock) = {.valid = mask,
                                                   .requested = is_enabled ? mask : 0};
   return run_ethtool_command(device, &request);
+}
+
+bool is_tap_device(unsigned interface_index) {
+  std::array<char, IFNAMSIZ> name{};
+  ethtool_drvinfo request{.cmd = ETHTOOL_GDRVINFO};
+  return if_indextoname(interface_index, name.data()) != nullptr &&
+         run_ethtool_command(name.data(), &request) && std::string_view(request.driver) == "tun";
+}
+
+bool can_describe_udp_segments() {
+  utsname system{};
+  return uname(&system) != 0 || strverscmp(system.release, "6.2") >= 0;
 }
 
 }  // namespace blocknat

@@ -13,7 +13,7 @@ from scapy.layers.l2 import Ether
 from attachments import declare_vm, receive_token, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import KERNEL_VERSION, wait_until
 from endpoints import PRIVATE_ADDRESS, SERVER_ADDRESS
-from known_bugs import assert_fixed, mark_known_bug
+from known_bugs import assert_fixed
 from network_namespace import IFF_NO_PI, TUNSETIFF
 from raw_socket import has_fields
 from tcp_pairs import TcpServer
@@ -48,7 +48,6 @@ def test_upload_with_big_tcp_is_not_dropped(create_cluster, fast_path_mode):
         assert_fixed(drop_count == 0, f"{drop_count} packets were dropped as malformed_offload")
 
 
-@mark_known_bug("N09", "UDP fragmentation offload is dropped")
 def test_datagram_with_fragmentation_offload_arrives(create_cluster, fast_path_mode):
     cluster = start_region(create_cluster(), fast_path_mode)
     server = cluster.create_socket("internet", socket.SOCK_DGRAM)
