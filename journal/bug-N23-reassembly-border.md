@@ -1,13 +1,18 @@
-# N23: borders disagree on who reassembles a reply (open in part)
+# N23: borders disagreed on who reassembles a reply
 
 **Found by** an independent tester (a model), with a router that sends one datagram's fragments to different borders.
 
-**Cause.** Each border chooses among the healthy borders that it hears itself. With none healthy, each chose itself, and all fragmented replies were lost.
-With one border-to-border link cut, the lists differ, and 60 to 70% are lost.
+**Cause.** Each border chose among the healthy borders that it hears itself. With none healthy, each chose itself, and all fragmented replies were lost.
+With one border-to-border link cut, the lists differed, and 60 to 70% were lost.
 
-**Fixed.** Without a healthy border, the choice is among the forwarding ones. It has no cost.
-Test: `BorderFragmentTest.BordersThatAreAllDrainedAgreeOnWhoReassembles`. That case of the reproducer passes.
+**Fix.** Without a healthy border, the choice is among the forwarding ones. Each border also gossips how many forwarding borders it hears, and only
+those with the highest count are chosen. If a healthy border hears all others, all of them hear it, so the lists agree. Relaying a second time toward a
+higher hash was rejected: it does not help a border that chooses itself while the others choose the peer that it cannot hear.
 
-**Open.** The cut link. Relaying a second time toward a higher hash cannot loop, but it does not help a border that chooses itself while the others choose
-the peer that it cannot hear. The borders would have to exchange their lists.
-Test: `test_fragmented_replies_arrive_while_one_link_between_borders_is_cut`, an expected failure.
+**Cost.** The borders at a cut link reassemble nothing, so the others do more. A change of a count sends gossip at once, and while the borders notice
+a peer's failure or return, for about 200 ms, datagrams in transit can be lost. The counts are unused while a border of an earlier release is heard.
+
+**Left.** The lists can still differ if no healthy border hears all others, as with two borders, and a cut that spares the gossip is not noticed.
+
+**Tests.** `BorderFragmentTest.BordersThatAreAllDrainedAgreeOnWhoReassembles`, `BorderFragmentTest.BordersWithACutLinkAgreeOnThoseThatBothHear` and
+`test_fragmented_replies_arrive_while_one_link_between_borders_is_cut`.

@@ -31,6 +31,31 @@ void describe_membership(const ClusterState& state, ForwardingView& view) {
   }
 }
 
+struct ReassemblyCandidate {
+  Endpoint underlay;
+  bool is_preferred = false;
+  std::uint32_t heard_border_count = 0;
+};
+
+/// Every border must reach the same result, even if it does not hear some of the others.
+std::vector<Endpoint> select_reassembly_borders(
+    const std::vector<ReassemblyCandidate>& candidates) {
+  // A border of an earlier release reports no count, and selects without the counts.
+  const bool has_counts =
+      std::ranges::count(candidates, 0U, &ReassemblyCandidate::heard_border_count) == 0;
+  const auto get_rank = [&](const ReassemblyCandidate& candidate) {
+    return std::pair(candidate.is_preferred, has_counts ? candidate.heard_border_count : 0);
+  };
+  const auto best = std::ranges::max_element(candidates, {}, get_rank);
+  std::vector<Endpoint> endpoints;
+  for (const ReassemblyCandidate& candidate : candidates) {
+    if (get_rank(candidate) == get_rank(*best)) {
+      endpoints.push_back(candidate.underlay);
+    }
+  }
+  return endpoints;
+}
+
 }  // namespace
 
 BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderOutputs& outputs,
@@ -161,7 +186,8 @@ void BorderCore::reconcile(MonotonicTime current_time) {
                          .is_caught_up = is_caught_up(),
                          .is_forwarding = is_forwarding(),
                          .has_controller = has_controller(current_time),
-                         .is_preferred = condition_ == BorderCondition::Healthy},
+                         .is_preferred = condition_ == BorderCondition::Healthy,
+                         .heard_border_count = count_heard_borders(current_time)},
                         current_time, outputs_);
   if (current_time >= next_report_time_) {
     send_report(current_time);
@@ -342,6 +368,24 @@ std::vector<Endpoint> BorderCore::list_forwarding_peers(MonotonicTime current_ti
   return endpoints;
 }
 
+std::uint32_t BorderCore::count_heard_borders(MonotonicTime current_time) const {
+  return static_cast<std::uint32_t>(list_forwarding_peers(current_time).size() + 1);
+}
+
+std::vector<Endpoint> BorderCore::list_reassembly_borders(MonotonicTime current_time) const {
+  std::vector<ReassemblyCandidate> candidates;
+  for (const proto::Border& member : get_state().get_border_membership().members()) {
+    const Peer* peer = gossip_.find_live_peer(member.name(), current_time);
+    if (member.name() == config_.name && is_forwarding()) {
+      candidates.push_back({get_underlay(member), condition_ == BorderCondition::Healthy,
+                            count_heard_borders(current_time)});
+    } else if (peer != nullptr && peer->is_forwarding) {
+      candidates.push_back({get_underlay(member), peer->is_preferred, peer->heard_border_count});
+    }
+  }
+  return select_reassembly_borders(candidates);
+}
+
 void BorderCore::update_relays(MonotonicTime current_time) {
   RelayMap relays = shared_state_.collect_relays(list_forwarding_peers(current_time), current_time);
   if (relays == relays_) {
@@ -363,26 +407,12 @@ void BorderCore::publish_view(MonotonicTime current_time) {
                       .is_uplink_up = is_uplink_up_,
                       // An agent that receives a probe reply is evidently reachable.
                       .prefers_others = condition_ < BorderCondition::HostsUnreachable,
+                      .reassembly_borders = list_reassembly_borders(current_time),
                       .forwarding_peers = list_forwarding_peers(current_time),
                       .relays = relays_};
-  for (const proto::Border& member : get_state().get_border_membership().members()) {
-    const Endpoint underlay = get_underlay(member);
-    const bool is_self = member.name() == config_.name;
-    if (is_self) {
-      view.border_id = BorderId(member.uid());
-      view.underlay = underlay;
-    }
-    const Peer* peer = gossip_.find_live_peer(member.name(), current_time);
-    if (is_self ? condition_ == BorderCondition::Healthy : peer != nullptr && peer->is_preferred) {
-      view.reassembly_borders.push_back(underlay);
-    }
-  }
-  if (view.reassembly_borders.empty()) {
-    // The borders must still agree on one, although none is healthy.
-    view.reassembly_borders = view.forwarding_peers;
-    if (is_forwarding()) {
-      view.reassembly_borders.push_back(view.underlay);
-    }
+  if (const proto::Border* member = get_state().find_member_border(config_.name)) {
+    view.border_id = BorderId(member->uid());
+    view.underlay = get_underlay(*member);
   }
   if (is_caught_up()) {
     describe_membership(get_state(), view);

@@ -91,6 +91,9 @@ class BorderCore {
   bool reaches_hosts(std::uint32_t reach_percent, MonotonicTime current_time) const;
   BorderCondition evaluate_condition(MonotonicTime current_time) const;
   std::vector<Endpoint> list_forwarding_peers(MonotonicTime current_time) const;
+  /// See GossipMessage.heard_border_count.
+  std::uint32_t count_heard_borders(MonotonicTime current_time) const;
+  std::vector<Endpoint> list_reassembly_borders(MonotonicTime current_time) const;
   void update_relays(MonotonicTime current_time);
   void publish_view(MonotonicTime current_time);
   void send_report(MonotonicTime current_time);

@@ -90,6 +90,39 @@ TEST(BorderFragmentTest, BordersThatAreAllDrainedAgreeOnWhoReassembles) {
   }
 }
 
+/// Expects that every running border has the same reassembly borders, and returns their number.
+std::size_t count_agreed_reassembly_borders(BorderTier& tier) {
+  std::set<std::set<Endpoint>> selections;
+  for (TestBorder& border : tier.borders) {
+    if (border.core) {
+      ForwardingView view;
+      std::uint64_t version = 0;
+      border.core->get_shared_state().refresh_view(view, version);
+      selections.emplace(view.reassembly_borders.begin(), view.reassembly_borders.end());
+    }
+  }
+  EXPECT_EQ(selections.size(), 1U);
+  return selections.begin()->size();
+}
+
+TEST(BorderFragmentTest, BordersWithACutLinkAgreeOnThoseThatBothHear) {
+  for (const std::size_t border_count : {3, 5}) {
+    BorderTier tier(border_count);
+    tier.borders[0].unreachable_peers = {get_border_name(1)};
+    tier.borders[1].unreachable_peers = {get_border_name(0)};
+    tier.run_for(600ms);
+    EXPECT_EQ(count_agreed_reassembly_borders(tier), border_count - 2);
+
+    tier.borders[0].unreachable_peers = tier.borders[1].unreachable_peers = {};
+    tier.run_for(300ms);
+    EXPECT_EQ(count_agreed_reassembly_borders(tier), border_count);
+
+    tier.borders[2].core.reset();
+    tier.run_for(600ms);
+    EXPECT_EQ(count_agreed_reassembly_borders(tier), border_count - 1);
+  }
+}
+
 TEST(BorderStartTest, OwnDiskAloneIsNeverEnough) {
   BorderTier tier(1);
   ASSERT_EQ(tier.get_core(0).get_catch_up_source(), CatchUpSource::Controller);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "tests/border/test_region.h"
 
@@ -28,6 +29,8 @@ struct TestBorder final : BorderOutputs {
 
   bool reaches_controller = true;
   bool reaches_peers = true;
+  /// The names of the peers that this border's gossip does not reach.
+  std::set<std::string> unreachable_peers;
   bool reaches_witnesses = true;
   /// Out of 10.
   int answered_echo_count = 10;
@@ -135,7 +138,8 @@ class BorderTier {
   void deliver_gossip(std::size_t sender_index) {
     for (const auto& [name, message] : std::exchange(borders[sender_index].gossip_queue, {})) {
       TestBorder& recipient = borders[std::stoul(name.substr(name.find('-') + 1))];
-      if (recipient.core && recipient.reaches_peers && borders[sender_index].reaches_peers) {
+      if (recipient.core && recipient.reaches_peers && borders[sender_index].reaches_peers &&
+          !borders[sender_index].unreachable_peers.contains(name)) {
         BLOCKNAT_CHECK(recipient.core->handle_gossip(get_border_name(sender_index), message, time)
                            .has_value());
       }

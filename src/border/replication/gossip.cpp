@@ -54,6 +54,7 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   peer.is_preferred = message.preferred();
   peer.requests_log = message.requests_log();
   peer.reach_percent = message.reach_percent();
+  peer.heard_border_count = message.heard_border_count();
   peer.marker = from_proto(message.marker());
   peer.permit_token = message.permit_token();
   peer.returned_token = message.recipient_permit_token();
@@ -166,6 +167,7 @@ proto::GossipMessage Gossip::build_status(const Replica& replica) {
   message.set_has_disk_state(status_.offers_disk || status_.is_caught_up);
   message.set_has_controller(status_.has_controller);
   message.set_preferred(status_.is_preferred);
+  message.set_heard_border_count(status_.heard_border_count);
   message.set_reach_percent(reach_percent_);
   *message.mutable_agent_revision() = to_proto(agent_revision_);
   if (internet_reception_time_ != MonotonicTime::min()) {

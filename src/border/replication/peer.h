@@ -28,6 +28,7 @@ struct Peer {
   bool is_preferred = false;
   bool requests_log = false;
   std::uint32_t reach_percent = 0;
+  std::uint32_t heard_border_count = 0;
   Revision marker;
   std::uint64_t permit_token = 0;
   std::uint64_t internet_reception_token = 0;

@@ -8,7 +8,7 @@ import time
 from attachments import FAST_PATH_MODES, REGION, UdpFlow, run_ip_commands
 from datagram_streams import DatagramStreams
 from dev_cluster import wait_until
-from known_bugs import assert_fixed, mark_known_bug
+from known_bugs import assert_fixed
 
 pytestmark = list(FAST_PATH_MODES[0].marks)
 
@@ -71,7 +71,6 @@ def test_paused_border_counts_each_lost_packet(create_cluster):
     wait_until(lambda: count_drops() - initial_count >= 0.9 * lost_count, description=f"{lost_count} counted drops")
 
 
-@mark_known_bug("N23", "borders that do not hear each other choose different borders for reassembly")
 def test_fragmented_replies_arrive_while_one_link_between_borders_is_cut(create_cluster):
     cluster = start_cluster(create_cluster(), "--borders=3")
     flow = UdpFlow.open(cluster, "vm-0")
@@ -89,7 +88,7 @@ def test_fragmented_replies_arrive_while_one_link_between_borders_is_cut(create_
     time.sleep(3)
 
     wait_until(flow.passes_both)
-    assert_fixed(passes_all_replies(), "fragmented replies are lost 3 s after the cut")
+    wait_until(passes_all_replies, description="every fragmented reply during the cut")
 
 
 def test_crash_loses_no_packet_to_a_prefix_with_a_route(create_cluster):
