@@ -15,5 +15,12 @@ function of its own: inlined, it made the compiler access the context in a way t
 
 **Open.** No fix was built for the other two. A refusal of the segments would end a QUIC connection that survives a restart now. A bridge
 disables a TAP without a carrier, so a `tap:` VM would need the program on its guest's port, past the bridge's rules.
+These designs were considered and not built:
+
+| Design | Obstacle |
+| --- | --- |
+| Send the segments through the tunnel while the agent is dead | A border's daemon behind virtual devices would forward them as one datagram, which is a wrong answer instead of a loss. |
+| Split them in the program: copy the payload, truncate the frame, and send a clone for each segment | It must tell them from fragmentation offload and a guest's tunnel, and check the guest's checksum position (P1). It could not be tested on Linux 6.1, where a rejected program disables the whole fast path. |
+| Keep the TAP's carrier | Another process would have to hold its descriptor. |
 
 **Tests.** The three tests `*_while_the_agent_is_dead` of `test_agent_packet_loss.py`, of which two are expected failures.
