@@ -131,6 +131,32 @@ TEST_F(PathMonitorTest, HostsAvoidADeadBorderWithin50MillisecondsUntilItReturns)
   }
 }
 
+TEST_F(PathMonitorTest, HostsAvoidADeletedBorderUntilItReturnsOrTheNoticesEnd) {
+  start_borders(3, /*has_traffic=*/false);
+  const auto set_member = [&](bool is_member) {
+    for (const std::size_t index : {0, 2}) {
+      PathConfig config = borders_[index].config;
+      if (!is_member) {
+        std::erase(config.peers, Ipv4Address(1));
+      }
+      borders_[index].monitor.set_config(config, time_);
+    }
+    borders_[1].is_paused = !is_member;
+    run_for(10ms);
+  };
+  set_member(false);
+  for (int step = 0; step < 20; ++step) {
+    ASSERT_THAT(list_avoided_borders(), ElementsAre(1));
+    run_for(1s);
+  }
+  set_member(true);
+  EXPECT_THAT(list_avoided_borders(), IsEmpty());
+
+  set_member(false);
+  run_for(PathMonitor::kDepartureNoticeDuration + 6s);
+  EXPECT_THAT(list_avoided_borders(), IsEmpty());
+}
+
 TEST_F(PathMonitorTest, HostsAvoidABorderThatHasLostItsRouterAtOnce) {
   start_borders(3, /*has_traffic=*/false);
   borders_[1].config.condition = BorderCondition::UplinkDown;

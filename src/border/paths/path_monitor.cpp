@@ -35,6 +35,7 @@ constexpr Duration kRelapseInterval = 60s;
 }  // namespace
 
 void PathMonitor::set_config(const PathConfig& config, MonotonicTime current_time) {
+  update_departed_peers(config, current_time);
   std::vector<Peer> peers;
   for (const Ipv4Address address : config.peers) {
     const auto known = std::ranges::find(peers_, address, &Peer::address);
@@ -43,6 +44,36 @@ void PathMonitor::set_config(const PathConfig& config, MonotonicTime current_tim
   peers_ = std::move(peers);
   config_ = config;
   next_deadline_ = current_time;
+}
+
+void PathMonitor::update_departed_peers(const PathConfig& config, MonotonicTime current_time) {
+  const auto is_member = [&](Ipv4Address address) {
+    return std::ranges::count(config.peers, address) != 0;
+  };
+  for (const DepartedPeer& peer : departed_peers_) {
+    if (is_member(peer.address)) {
+      outputs_.send_notices(peer.address, 0s);
+    }
+  }
+  std::erase_if(departed_peers_, [&](const DepartedPeer& peer) { return is_member(peer.address); });
+  for (const Peer& peer : peers_) {
+    if (peer.is_monitored && !is_member(peer.address)) {
+      departed_peers_.push_back(
+          {peer.address, current_time, current_time + kDepartureNoticeDuration});
+    }
+  }
+}
+
+void PathMonitor::send_departure_notices(MonotonicTime current_time) {
+  std::erase_if(departed_peers_,
+                [&](const DepartedPeer& peer) { return current_time >= peer.end_time; });
+  for (DepartedPeer& peer : departed_peers_) {
+    // A border that is not usable may have an old membership.
+    if (current_time >= peer.next_notice_time && get_status().is_usable) {
+      outputs_.send_notices(peer.address, tunnel::BorderNotice::kMaxLifetime);
+      peer.next_notice_time = current_time + tunnel::BorderNotice::kMaxLifetime / 3;
+    }
+  }
 }
 
 void PathMonitor::reset_uplinks(std::size_t uplink_count) {
@@ -113,6 +144,7 @@ void PathMonitor::handle_timeout(MonotonicTime current_time) {
   for (Peer& peer : peers_) {
     update_notices(peer, current_time);
   }
+  send_departure_notices(current_time);
 }
 
 PeerStatus PathMonitor::get_status() const {

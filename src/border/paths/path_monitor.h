@@ -62,6 +62,8 @@ class PathMonitor {
   static constexpr Duration kProbeInterval = ProbeBackoff::kMinInterval;
   /// Counting probes, not time, excludes this border's own stalls.
   static constexpr std::uint64_t kSilentProbeCount = 8;
+  /// A host without its agent learns no membership, and keeps its leases for about this long.
+  static constexpr Duration kDepartureNoticeDuration = 1h + 1min;
 
   explicit PathMonitor(PathOutputs& outputs) : outputs_(outputs) {}
 
@@ -106,6 +108,15 @@ class PathMonitor {
     MonotonicTime next_notice_time;
   };
 
+  /// A monitored peer that has left the membership.
+  struct DepartedPeer {
+    Ipv4Address address;
+    MonotonicTime next_notice_time;
+    MonotonicTime end_time;
+  };
+
+  void update_departed_peers(const PathConfig& config, MonotonicTime current_time);
+  void send_departure_notices(MonotonicTime current_time);
   PeerStatus get_status() const;
   /// Sets `is_monitored`, and returns the peers against which loss is measured.
   std::vector<Peer*> select_references();
@@ -123,6 +134,7 @@ class PathMonitor {
   PathOutputs& outputs_;
   PathConfig config_;
   std::vector<Peer> peers_;
+  std::vector<DepartedPeer> departed_peers_;
   std::vector<LossDetector> uplinks_;
   ProbeBackoff backoff_;
   TokenBucket revocations_;
