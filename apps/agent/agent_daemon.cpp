@@ -113,6 +113,10 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
   BLOCKNAT_ASSIGN_OR_RETURN(server, start_monitoring_server(loop_, configuration_.metrics,
                                                             make_monitoring_handlers(components)));
   monitoring_server_ = std::move(server);
+  if (inherited_state != nullptr) {
+    const auto& lines = inherited_state->flow_log_lines();
+    flow_log_.add_lines({lines.begin(), lines.end()});
+  }
   watch_sockets();
   for (HostIndex index = 0; index < configuration_.credentials.size(); ++index) {
     start_session(index);
@@ -140,6 +144,9 @@ proto::HandoverProcess AgentDaemon::export_state() {
   devices_.export_devices(state);
   send_workers_.wait_until_idle();
   flow_log_.close();
+  for (std::string& line : flow_log_.list_unwritten_lines()) {
+    state.add_flow_log_lines(std::move(line));
+  }
   return state;
 }
 

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kCheckTimeout = 30s;
 /// Twice the time for which one packet waits for a port.
 constexpr Duration kPendingPacketTimeout = 1s;
+constexpr Duration kFlowLogTimeout = 5s;
 constexpr Duration kPollInterval = 10ms;
 
 }  // namespace
@@ -53,6 +54,7 @@ void Upgrader::record_failure(const std::string& reason) {
   spdlog::error("live handover cancelled, the running agent continues: {}", reason);
   last_reload_.set_state(proto::ReloadStatus::FAILED);
   last_reload_.set_error(reason);
+  daemon_.get_flow_log().resume_writing();
 }
 
 void Upgrader::start_check(std::uint64_t reload_id) {
@@ -61,6 +63,7 @@ void Upgrader::start_check(std::uint64_t reload_id) {
   last_reload_.clear_error();
   if (!check_process_) {
     poll_timer_.cancel();  // This reload replaces one that waits in poll_handover.
+    daemon_.get_flow_log().resume_writing();
   }
   ChildProcess::Options options{.arguments = command_line_.arguments};
   options.arguments.emplace_back("--check");
@@ -94,7 +97,13 @@ void Upgrader::poll_check() {
 }
 
 void Upgrader::poll_handover() {
-  if (daemon_.has_pending_packets() && get_monotonic_time() < handover_deadline_) {
+  const MonotonicTime current_time = get_monotonic_time();
+  // execve waits for a thread that is blocked on a disk, and no packet is forwarded meanwhile.
+  const bool is_flow_log_paused = daemon_.get_flow_log().request_pause();
+  if (!is_flow_log_paused && current_time >= handover_deadline_ + kFlowLogTimeout) {
+    record_failure("the disk of the flow log does not respond");
+  } else if (!is_flow_log_paused ||
+             (daemon_.has_pending_packets() && current_time < handover_deadline_)) {
     poll_timer_.set_timeout(kPollInterval);
   } else {
     hand_over();

@@ -20,7 +20,8 @@ class Upgrader {
   void record_failure(const std::string& reason);
   void start_check(std::uint64_t reload_id);
   void poll_check();
-  /// Hands over once no packet waits for a port, or at `handover_deadline_`.
+  /// Hands over once the flow log has paused, and no packet waits for a port or
+  /// `handover_deadline_` has passed.
   void poll_handover();
   void hand_over();
 

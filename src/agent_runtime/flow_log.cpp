@@ -112,6 +112,36 @@ void FlowLog::close() {
   writer_ = {};
 }
 
+bool FlowLog::request_pause() {
+  const std::scoped_lock lock(mutex_);
+  is_pause_requested_ = true;
+  is_paused_ |= !writer_.joinable();
+  return is_paused_;
+}
+
+void FlowLog::resume_writing() {
+  const std::scoped_lock lock(mutex_);
+  is_pause_requested_ = is_paused_ = false;
+  if (!queue_.empty() || !inherited_lines_.empty()) {
+    start_writer();
+  }
+}
+
+std::vector<std::string> FlowLog::list_unwritten_lines() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> lines = inherited_lines_;
+  format_batch(queue_, dropped_count_ - logged_dropped_count_, lines);
+  return lines;
+}
+
+void FlowLog::add_lines(std::vector<std::string> lines) {
+  if (!lines.empty()) {
+    start_writer();
+    const std::scoped_lock lock(mutex_);
+    std::ranges::move(lines, std::back_inserter(inherited_lines_));
+  }
+}
+
 std::uint64_t FlowLog::get_dropped_count() const {
   const std::scoped_lock lock(mutex_);
   return dropped_count_;
@@ -133,27 +163,38 @@ std::string FlowLog::format_record(const Record& record) {
                                                     {"destination", to_string(flow.remote)}});
 }
 
+void FlowLog::format_batch(const std::vector<Record>& records, std::uint64_t gap_size,
+                           std::vector<std::string>& lines) {
+  std::ranges::transform(records, std::back_inserter(lines), format_record);
+  if (gap_size != 0) {
+    lines.push_back(format_gap(gap_size));
+  }
+}
+
 void FlowLog::write_records(const std::stop_token& stop_token) {
   LineFile file(path_);
   for (bool is_last_batch = false; !is_last_batch;) {
     std::unique_lock lock(mutex_);
     condition_.wait_for(lock, stop_token, kWriteInterval, [] { return false; });
     is_last_batch = stop_token.stop_requested();
+    if (is_paused_) {
+      continue;
+    }
+    std::vector<std::string> lines = std::exchange(inherited_lines_, {});
     const std::vector<Record> records = std::exchange(queue_, {});
+    const std::size_t event_count = lines.size() + records.size();
     const std::uint64_t gap_size = dropped_count_ - logged_dropped_count_;
     lock.unlock();
 
-    std::vector<std::string> lines;
-    std::ranges::transform(records, std::back_inserter(lines), format_record);
-    if (gap_size != 0) {
-      lines.push_back(format_gap(gap_size));
-    }
-    if (lines.empty() || file.append_lines(lines)) {
+    format_batch(records, gap_size, lines);
+    const bool is_written = lines.empty() || file.append_lines(lines);
+    lock.lock();
+    if (is_written) {
       logged_dropped_count_ += gap_size;
     } else {
-      lock.lock();
-      dropped_count_ += records.size();
+      dropped_count_ += event_count;
     }
+    is_paused_ = is_pause_requested_;
   }
 }
 

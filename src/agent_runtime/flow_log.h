@@ -24,8 +24,16 @@ class FlowLog {
                     Duration age = {});
   /// Adds events that were lost elsewhere to the next gap.
   void record_lost_events(std::uint64_t count);
-  /// Writes the queued events and closes the file. A later event opens it again.
+  /// Writes the queued events, unless it is paused, and closes the file. A later event opens it
+  /// again.
   void close();
+  /// Makes the writer pause after its next batch. Returns true once it has, after which nothing
+  /// waits for the disk.
+  bool request_pause();
+  void resume_writing();
+  /// Returns the lines that a paused writer has yet to write, for a successor's add_lines.
+  std::vector<std::string> list_unwritten_lines() const;
+  void add_lines(std::vector<std::string> lines);
   std::uint64_t get_dropped_count() const;
 
  private:
@@ -39,6 +47,8 @@ class FlowLog {
   };
 
   static std::string format_record(const Record& record);
+  static void format_batch(const std::vector<Record>& records, std::uint64_t gap_size,
+                           std::vector<std::string>& lines);
   void start_writer();
   void write_records(const std::stop_token& stop_token);
 
@@ -47,8 +57,12 @@ class FlowLog {
   mutable std::mutex mutex_;
   std::condition_variable_any condition_;
   std::vector<Record> queue_;
+  /// Written before `queue_`.
+  std::vector<std::string> inherited_lines_;
+  bool is_pause_requested_ = false;
+  bool is_paused_ = false;
   std::uint64_t dropped_count_ = 0;
-  /// The part of `dropped_count_` that gap lines have stated. Only the writer uses it.
+  /// The part of `dropped_count_` that gap lines have stated.
   std::uint64_t logged_dropped_count_ = 0;
   std::jthread writer_;
 };

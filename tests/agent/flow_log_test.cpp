@@ -39,6 +39,35 @@ TEST_F(FlowLogTest, NamesVmAndEndpointsOnOneLine) {
   EXPECT_EQ(records[0].at("event"), "created");
 }
 
+TEST_F(FlowLogTest, SuccessorWritesTheEventsOfAPausedLogOnce) {
+  FlowLog log(path);
+  ASSERT_TRUE(log.request_pause());
+  log.record_event(nat::FlowEvent::Created, {}, {});
+  log.record_lost_events(3);
+  log.close();
+  EXPECT_TRUE(read_records().empty());
+
+  FlowLog successor(path);
+  successor.add_lines(log.list_unwritten_lines());
+  successor.close();
+
+  const auto records = read_records();
+  ASSERT_EQ(records.size(), 2);
+  EXPECT_EQ(records[0].at("event"), "created");
+  EXPECT_EQ(records[1].at("dropped_events"), 3);
+}
+
+TEST_F(FlowLogTest, WritesTheEventsOfAPauseAfterAFailedHandover) {
+  FlowLog log(path);
+  ASSERT_TRUE(log.request_pause());
+  log.record_event(nat::FlowEvent::Created, {}, {});
+  log.close();
+  log.resume_writing();
+  log.close();
+
+  EXPECT_EQ(read_records().size(), 1);
+}
+
 TEST_F(FlowLogTest, ReplacesThePartialLastLineOfACrash) {
   for (const char* contents : {"{\"vers", "{}\n{\"vers", "{}\n"}) {
     std::ofstream(path) << contents;

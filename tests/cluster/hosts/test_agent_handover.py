@@ -1,6 +1,7 @@
 """Live handover: a reload replaces the agent's program and keeps every flow."""
 
 import concurrent.futures
+import json
 import os
 import signal
 import socket
@@ -9,6 +10,7 @@ import subprocess
 import pytest
 
 from api_session import ApiSession
+from attachments import UdpFlow
 from dev_cluster import wait_until
 
 SERVER = ("198.51.100.1", 7000)
@@ -143,3 +145,21 @@ def test_failed_handover_keeps_flows_and_can_be_repeated(cluster, config_path):
     reload_agent(cluster)
     cluster.wait_for_listener("host-0", 7420)
     assert_connected(*connection)
+
+
+def test_reload_is_cancelled_while_the_flow_log_is_stalled(create_cluster, tmp_path):
+    log_path = tmp_path / "flows.jsonl"
+    os.mkfifo(log_path)  # Like a stalled disk, it blocks its writer until it has a reader.
+    # In user space, the event is queued before the flow's first packet leaves.
+    cluster = create_cluster().start("--hosts", 1, f"--agent-argument=--flow-log={log_path}",
+                                     "--agent-argument=--fast-path=off")
+    gateway = {"name": "shop", "tenant": "acme", "addresses": ["203.0.113.1"], "flow_log": True}
+    cluster.apply_manifest(gateways=[gateway])
+    flow = UdpFlow.open(cluster, "vm-0")
+
+    reload_agent(cluster, "the disk of the flow log does not respond")
+
+    wait_until(flow.passes_both)
+    with open(log_path) as log:
+        assert json.loads(log.readline())["vm"] == "vm-0"
+        reload_agent(cluster)
