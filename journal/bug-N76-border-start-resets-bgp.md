@@ -9,8 +9,12 @@ saw 62 stalls above 100 ms in 66 s, of up to 280 ms, each while a border of some
 lost sessions in 2 of those clusters, before the measurement.
 
 **Fix.** A development cluster allocates 4 MiB. Installed borders and large flow tables still stall a CPU, so the
-manual now gives 100 ms as the BFD interval on virtual machines, and the tests' router follows it. The benchmark keeps
-15 ms. The limit of 2 s is unchanged.
+manual now gives 100 ms as the BFD interval on virtual machines. The tests' router had 100 ms for a while, which
+loosened them, and has 15 ms again. The tests that limit a reply gap are `exclusive`, because other tests' borders still
+allocate the large map. The limit of 2 s is unchanged.
+
+At 15 ms, 179 of 180 tests with BIRD passed, at load averages of up to 2,000. In the other, `ip route flush` failed
+with "No such process", probably because BIRD had just withdrawn a route. That test now repeats the command.
 
 **Wrong guesses.** `uplink_down` just after the start is the fixture's removal of the static default route. Touching and
 freeing 80 MiB before the allocation left 81 to 192 ms. N33 is unrelated.

@@ -52,7 +52,7 @@ def start_routed_cluster(*arguments: str) -> Iterator[Any]:
     with tempfile.TemporaryDirectory() as directory:
         cluster = dev_cluster.DevCluster(directory).start("--borders", 3, "--external-routing", *arguments)
         try:
-            with routing.run_bird(cluster, routing.ROUTER_CONFIG.replace("interval 100 ms", "interval 15 ms")):
+            with routing.run_bird(cluster):
                 yield cluster
         finally:
             cluster.stop()

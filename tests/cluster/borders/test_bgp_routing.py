@@ -30,6 +30,7 @@ def bgp_cluster(create_cluster):
         yield cluster
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("fault, repair", [("pause", "resume"), ("kill", "start")])
 def test_stopped_border_is_withdrawn_while_bird_runs(bgp_cluster, fault, repair):
     with expect_reply_gap(bgp_cluster):
@@ -39,6 +40,7 @@ def test_stopped_border_is_withdrawn_while_bird_runs(bgp_cluster, fault, repair)
         wait_for_next_hops(bgp_cluster, ALL_BORDERS)
 
 
+@pytest.mark.exclusive
 def test_border_that_silently_loses_the_router_tells_the_agents(bgp_cluster):
     with expect_reply_gap(bgp_cluster):
         # With a wrong MAC address the router ignores the border's frames, and the carrier stays up.
@@ -82,12 +84,15 @@ def test_bfd_sessions_survive_the_loss_of_packets_queued_for_the_border(bgp_clus
 
 
 def test_bird_restores_routes_that_another_program_deletes(bgp_cluster):
-    bgp_cluster.run_in("border-0", *"ip route flush proto bird".split())
+    # The command fails if BIRD withdraws a route between its dump and its deletion.
+    wait_until(lambda: bgp_cluster.run_in("border-0", *"ip route flush proto bird".split(),
+                                          check=False).returncode == 0)
 
     wait_until(lambda: bgp_cluster.run_in("border-0", *"ip route show default".split()).stdout)
     wait_for_next_hops(bgp_cluster, ALL_BORDERS)
 
 
+@pytest.mark.exclusive
 def test_border_without_ip_forwarding_is_withdrawn(bgp_cluster):
     with expect_reply_gap(bgp_cluster):
         bgp_cluster.run_in("border-0", "sysctl", "net.ipv4.ip_forward=0")
@@ -97,6 +102,7 @@ def test_border_without_ip_forwarding_is_withdrawn(bgp_cluster):
         wait_for_next_hops(bgp_cluster, ALL_BORDERS)
 
 
+@pytest.mark.exclusive
 def test_drained_border_gets_traffic_only_when_no_other_is_left(bgp_cluster):
     with expect_reply_gap(bgp_cluster):
         bgp_cluster.run_cli("border", "drain", "border-0")

@@ -12,13 +12,12 @@ BIRD = shutil.which("bird", path="/usr/sbin:/usr/local/sbin")
 BIRD_DIRECTORY = REPOSITORY_DIRECTORY / "deploy/bird"
 ALL_BORDERS = {0, 1, 2}
 
-# The BFD interval is that of docs/borders.md for virtual machines.
 ROUTER_CONFIG = """
 router id 198.51.100.254;
 protocol device {}
 protocol kernel { ipv4 { export where source = RTS_BGP; }; merge paths on; }
 protocol static { ipv4; route 0.0.0.0/0 unreachable; }
-protocol bfd { interface "*" { interval 100 ms; multiplier 5; }; }
+protocol bfd { interface "*" { interval 15 ms; multiplier 5; }; }
 template bgp borders {
   local as 65000;
   bfd on;
@@ -61,10 +60,10 @@ def wait_for_next_hops(cluster, expected, prefix="203.0.113.0/24"):
 
 
 @contextlib.contextmanager
-def run_bird(cluster, router_config=ROUTER_CONFIG):
+def run_bird(cluster):
     """Runs BIRD on the router and the three borders of a cluster that has --external-routing."""
     shutil.copy(BIRD_DIRECTORY / "blocknat.conf", cluster.directory)
-    daemons = [start_bird(cluster, "router", router_config)]
+    daemons = [start_bird(cluster, "router", ROUTER_CONFIG)]
     try:
         for index in ALL_BORDERS:
             # Every route of a border comes from BIRD.
