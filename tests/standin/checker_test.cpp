@@ -270,7 +270,7 @@ TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
   send_from_port(5000, 100, kSyn);
   send_from_port(5000, 101, kFin, FlowTag::kClosing);
   send_from_port(5001, 102, kSyn);
-  send_from_port(5000, 103, kAck, FlowTag::kClosing);
+  send_from_port(5000, 102, kAck, FlowTag::kClosing);
   send_from_port(5001, 103, kAck);
   EXPECT_EQ(violations, ViolationCounts{});
   send_from_port(5002, 104, kSyn);
@@ -278,10 +278,40 @@ TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
 }
 
 TEST_F(BindingCheckerTest, DelayedSynOfAnEndedFlowTakesNoTupleButALaterSegmentDoes) {
-  send_from_port(5001, 102, kSyn);
-  send_from_port(5000, 100, kSyn);
+  send_from_port(5001, 102, kSyn, FlowTag::kOpening);
+  send_from_port(5000, 100, kSyn, FlowTag::kOpening);
   EXPECT_EQ(violations, ViolationCounts{});
   send_from_port(5000, 103, kAck);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
+TEST_F(BindingCheckerTest, CloseMayFollowTheNextSynButNotTheNextHandshake) {
+  send_from_port(5001, 102, kSyn, FlowTag::kOpening);
+  send_from_port(5000, 103, kAck, FlowTag::kClosing);
+  send_from_port(5001, 104, kAck);
+  EXPECT_EQ(violations, ViolationCounts{});
+  send_from_port(5000, 105, kFin, FlowTag::kClosing);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
+TEST_F(BindingCheckerTest, ReportsDelayedDatagramOfAFlowThatCannotHaveEnded) {
+  Packet delayed_datagram = make_outbound_packet(plan, {0, 0, 5001, Protocol::Udp}, 100);
+  delayed_datagram.source = {get_public_address(0), 2048};
+  send_packet(0, 200);
+  checker.check_packet(delayed_datagram, 300);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
+TEST_F(BindingCheckerTest, DelayedSegmentIsAViolationOnlyIfItsFlowClosesAfterTheNextHandshake) {
+  Packet delayed_segment = make_outbound_packet(plan, {0, 0, 5000, Protocol::Tcp}, 100);
+  delayed_segment.source = {get_public_address(0), 2048};
+  delayed_segment.tag.flags = FlowTag::kWillClose;
+  send_from_port(5001, 200, kAck);
+  for (const Tick close_tick : {200, 201}) {
+    EXPECT_EQ(violations, ViolationCounts{});
+    delayed_segment.tag.close_tick = close_tick;
+    checker.check_packet(delayed_segment, 300);
+  }
   EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
 }
 

@@ -38,14 +38,6 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
-/// Returns true if `packet` belongs to an earlier flow of the VM that has since reused the tuple:
-/// it was delayed, or it closes that flow. Had that flow been live, the reuse itself would have
-/// been reported. A new flow whose first packet has waited in the NAT is checked at its next one.
-bool is_overtaken(const Binding& binding, const Packet& packet) {
-  return binding.vm == packet.tag.vm && ((packet.tag.flags & FlowTag::kClosing) != 0 ||
-                                         packet.tag.observation < binding.send_tick);
-}
-
 }  // namespace
 
 double estimate_binding_count(const Plan& plan) {
@@ -120,7 +112,7 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
         .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
     update_binding(successor, packet);
     if (successor.expiry_tick <= current_tick + clock_tolerance_ ||
-        (!is_new && !is_same_socket && is_overtaken(*binding, packet))) {
+        (!is_new && !is_same_socket && is_overtaken(*binding, successor, packet, current_tick))) {
       ++statistics_.events.expired_packets;
       return true;
     }
@@ -160,6 +152,34 @@ Tick BindingChecker::get_idle_timeout(const Binding& binding, Protocol protocol)
   return protocol == Protocol::Tcp && binding.state == BindingState::Opening
              ? timeouts.opening_timeout
              : timeouts.idle_timeout_by_protocol[static_cast<int>(protocol)];
+}
+
+/// Returns true if `packet`, which alone makes up `flow`, can belong to an earlier flow of the VM
+/// than `binding`: it was delayed or closes its flow, and that flow can have ended before the NAT
+/// bound the other. Send times alone do not order the two, because a first packet may wait in the
+/// NAT.
+bool BindingChecker::is_overtaken(const Binding& binding, const Binding& flow, const Packet& packet,
+                                  Tick current_tick) const {
+  const FlowTag& tag = packet.tag;
+  if (binding.vm != tag.vm ||
+      ((tag.flags & FlowTag::kClosing) == 0 && tag.observation >= binding.send_tick)) {
+    return false;
+  }
+  const bool is_tcp = packet.protocol == Protocol::Tcp;
+  // The VM sends a segment after its SYN only once the NAT has bound the flow.
+  const bool has_handshake = is_tcp && (binding.state == BindingState::Established ||
+                                        binding.state == BindingState::Closed);
+  const Tick latest_bind_tick = has_handshake ? binding.send_tick : current_tick + clock_tolerance_;
+  Tick end_tick = get_earliest_end_tick(flow);
+  // A reset may end a handshake at any time. Such a flow is checked at its next segment.
+  if ((is_tcp && (tag.flags & FlowTag::kOpening) != 0) ||
+      plan_.is_flow_exempt(tag.vm, get_public_address_index(packet.source.address), tag.observation,
+                           current_tick + clock_tolerance_)) {
+    end_tick = flow.send_tick;
+  } else if (flow.state == BindingState::Answered) {
+    end_tick = std::min(end_tick, flow.answer_tick + kAnsweredQueryHold);
+  }
+  return end_tick <= latest_bind_tick;
 }
 
 void BindingChecker::check_takeover(const Binding& previous, const Packet& packet,

@@ -94,6 +94,8 @@ class BindingChecker {
   }
   bool has_valid_endpoints(const Packet& packet) const;
   bool has_valid_tag(const Packet& packet, Tick current_tick) const;
+  bool is_overtaken(const Binding& binding, const Binding& flow, const Packet& packet,
+                    Tick current_tick) const;
   void check_takeover(const Binding& previous, const Packet& packet, Tick current_tick);
   bool check_segment_numbers(const Binding& binding, const Packet& segment, Tick current_tick);
   void check_block_use(const Packet& packet, Tick current_tick);
