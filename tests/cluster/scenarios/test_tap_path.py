@@ -1,7 +1,6 @@
 """`blocknat sim run --packet-path tap`: scenarios on network devices, through the kernel programs."""
 
 import pytest
-import yaml
 
 from dev_cluster import can_create_namespaces
 from sim_runner import SCENARIO_DIRECTORY, run_scenario, start_scenario
@@ -42,16 +41,10 @@ def test_each_nat_carries_the_traffic_and_is_charged_its_kernel_time(tmp_path, n
 
 
 @needs_namespaces
+@pytest.mark.exclusive
 @pytest.mark.parametrize("egress", ["tunnel", "direct"])
 def test_promises_hold_through_every_fault_action(tmp_path, egress):
-    scenario = yaml.safe_load((SCENARIO_DIRECTORY / "every-fault.yaml").read_text())
-    # The checker exempts a host's flows for the planned outage. A power-off detaches the kernel programs, which waits
-    # for the machine's routing lock, and must take effect within that time.
-    assert scenario["faults"][-1] == {"at": "18s", "action": "kill", "target": "host", "for": "1s"}
-    scenario["faults"][-1]["for"] = "10s"
-    scenario["duration"] = "31s"
-
-    report = run_scenario(write_scenario(tmp_path, yaml.safe_dump(scenario)), tmp_path, "--packet-path", "tap",
+    report = run_scenario(SCENARIO_DIRECTORY / "every-fault.yaml", tmp_path, "--packet-path", "tap",
                           "--egress", egress, "--rate-scale", 0.5)
 
     tunneled_count = sum(border["outbound"] for border in report["border_packets"])

@@ -79,7 +79,6 @@ Status NodeFaults::update_nodes(const Nodes& nodes, RestartDisk disk) {
   for (const NodeSpec* node : nodes) {
     if (node->is_local) {
       BLOCKNAT_RETURN_IF_ERROR(update_link_rules(*node));
-      BLOCKNAT_RETURN_IF_ERROR(update_process(*node, disk));
     }
   }
   for (const NodeSpec& controller : context_.layout.controllers) {
@@ -87,13 +86,24 @@ Status NodeFaults::update_nodes(const Nodes& nodes, RestartDisk disk) {
       BLOCKNAT_RETURN_IF_ERROR(update_link_rules(controller));
     }
   }
-  return fabric_faults_.apply_rules();
+  BLOCKNAT_RETURN_IF_ERROR(fabric_faults_.apply_rules());
+  for (const NodeSpec* node : nodes) {
+    if (node->is_local) {
+      BLOCKNAT_RETURN_IF_ERROR(update_process(*node, disk));
+    }
+  }
+  return {};
 }
 
 std::set<PeerKind> NodeFaults::list_partitioned_peers(const NodeSpec& node) const {
   std::set<PeerKind> peers;
   for (const Fault* fault : list_active_faults(node)) {
     peers.insert(fault->peers.begin(), fault->peers.end());
+    // A power-off can take seconds to detach the kernel programs, which would keep opening flows.
+    if (fault->action == FaultAction::Kill && node.kind == launcher::NodeKind::Agent &&
+        context_.settings.uses_namespaces()) {
+      peers.insert(PeerKind::Border);
+    }
   }
   return peers;
 }
