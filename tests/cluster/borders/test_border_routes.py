@@ -51,11 +51,11 @@ def add_unnumbered_routes(cluster, prefix_by_namespace):
                                          f"nexthop via inet6 {gateway} dev right\n")
 
 
-def assert_forwarded_in_kernel(cluster, node_name, metric_name, streams, **labels):
+def assert_forwarded_in_kernel(cluster, node_name, metric_name, streams):
     def has_no_user_space_packets():
-        initial_count = cluster.get_metric(node_name, metric_name, **labels)
+        initial_count = cluster.get_metric(node_name, metric_name)
         streams.wait_for_complete_rounds()
-        return cluster.get_metric(node_name, metric_name, **labels) == initial_count
+        return cluster.get_metric(node_name, metric_name) == initial_count
     wait_until(has_no_user_space_packets)
 
 
@@ -66,12 +66,13 @@ def test_moved_route_of_one_host_among_thousands_is_followed_at_once(single_bord
     cluster.run_cli("apply", "--yes", "-f", "-", input=json.dumps({"hosts": hosts}))
     host_address = cluster.get_nodes()["host-0"]["address"]
     add_underlay_link(cluster, "border-0", "eth1")
+    # Either link answers ARP for the border, and the program leaves a link that has neither an address nor a route.
+    run_commands(cluster, "border-0", "address add 192.0.2.129/30 dev eth1\n")
 
     with DatagramStreams(cluster, vm_names=["vm-0"]) as streams:
         for device in ["eth1", "eth0"] * 3:
-            # Replies that the daemon forwards would follow any route.
-            assert_forwarded_in_kernel(cluster, "border-0", "blocknat_border_packets_total", streams,
-                                       direction="inbound")
+            # The daemon's own packets would follow any route.
+            assert_forwarded_in_kernel(cluster, "border-0", "blocknat_border_packets_total", streams)
             run_commands(cluster, "border-0", f"route replace {host_address} dev {device}\n")
             streams.wait_for_complete_rounds(25)
             initial_count = count_sent_packets(cluster, "border-0", "eth1")
