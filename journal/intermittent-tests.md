@@ -23,6 +23,8 @@ Repetition alone varies neither the multipath hash nor the test order, so we als
 
 ## Failures under load
 
+The first, second and fifth changes below loosened tests, and were [undone](bug-T01-loosened-checks.md).
+
 | Failure | Cause | State |
 | --- | --- | --- |
 | The audit's throttled agent was revoked, at a load average above 200 | It got no CPU for 4.8 s, and `host_timeout` is 4 s. | The audit raises `host_timeout` while it throttles an agent. |

@@ -42,12 +42,20 @@ def wait_for_cpu_time(process_id):
         time.sleep(0.001)
 
 
+def count_time_slices(process_id):
+    return int(pathlib.Path(f"/proc/{process_id}/schedstat").read_text().split()[2])
+
+
 def throttle_process(process_id, stop_event, wait_for_run):
     """Stops the process repeatedly. It runs during each call of `wait_for_run(process_id)`."""
     while not stop_event.is_set():
         os.kill(process_id, signal.SIGSTOP)
         time.sleep(THROTTLE_STOP_DURATION)
+        slice_count = count_time_slices(process_id)
         os.kill(process_id, signal.SIGCONT)
+        # On a busy machine, the process could otherwise wait for a CPU throughout every run.
+        while count_time_slices(process_id) == slice_count and not stop_event.is_set():
+            time.sleep(0.0001)
         wait_for_run(process_id)
 
 
@@ -185,10 +193,9 @@ class FaultInjector:
         self.wait_until_ready([host])
         self.apply_manifest(settings=region.build_settings(self.packet_path))
 
-    def overload_without_revocation(self, host, duration, targets, wait_for_run):
-        """On a busy machine, a throttled agent can get no CPU for longer than host_timeout."""
-        with self.prevent_revocation(host), self.record_agent_interval(
-                "overloaded_agent", host, targets=targets, is_starved=wait_for_run is wait_for_starved_run):
+    def run_overload(self, host, duration, targets, wait_for_run):
+        with self.record_agent_interval("overloaded_agent", host, targets=targets,
+                                        is_starved=wait_for_run is wait_for_starved_run):
             overload_host(self.cluster, host, duration, targets, wait_for_run)
 
     # Faults.
@@ -260,14 +267,14 @@ class FaultInjector:
 
         previous_count = count_refusals()
         targets = [find_flood_target(self.cluster, host, "shop")]
-        self.overload_without_revocation(host, duration, targets, wait_for_starved_run)
+        self.run_overload(host, duration, targets, wait_for_starved_run)
         self.event_log.append("counter", name="overload_refusals", value=count_refusals() - previous_count)
 
     def flood_agent(self, host, duration, floods):
         """Each of `floods` is (gateway, protocol, scope), as in find_flood_target."""
         targets = [find_flood_target(self.cluster, host, *flood) for flood in floods]
         limit_count = self.count_log_messages(host, FLOOD_LIMIT_MESSAGE)
-        self.overload_without_revocation(host, duration, targets, wait_for_cpu_time)
+        self.run_overload(host, duration, targets, wait_for_cpu_time)
         assert self.count_log_messages(host, FLOOD_LIMIT_MESSAGE) > limit_count, f"{host} did not limit {targets}"
         wait_until(lambda: self.cluster.get_metric(host, "blocknat_agent_flood_limits") == 0,
                    description=f"the end of the flood limits of {host}")

@@ -1,7 +1,9 @@
 """Checks of the recorded lease tables, API writes and histories, with the signature of those in flow_checks."""
 
 import bisect
+import collections
 import itertools
+import math
 
 from audit.record import Lease, get_duration_outside, group_by
 from audit.region import BLOCK_SIZES, BORDERS, CONTROLLERS, REUSE_DELAY
@@ -183,6 +185,47 @@ def check_lease_ends(record, statistics):
                 expiry_time = binding.last_departure + REUSE_DELAY if is_revoked else binding.get_expiry_time()
                 if binding.first_arrival < last_seen - MAX_REPLICA_LAG and first_missed < expiry_time:
                     yield first_missed, f"{lease} ended before the hold of {binding}"
+
+
+def find_quarantines(record):
+    """Returns {public endpoint: [(start, end)]}, the intervals in which its lease was certainly quarantined."""
+    first_seen, last_seen = {}, collections.defaultdict(dict)
+    for node in CONTROLLERS:
+        for snapshot in record.snapshots[node]:
+            for lease in (lease[:4] for lease in snapshot.leases if lease.state == "quarantined" and lease.id != 0):
+                first_seen[lease] = min(first_seen.get(lease, math.inf), snapshot.end)
+                last_seen[lease][node] = snapshot.start
+    quarantines = collections.defaultdict(list)
+    for lease, times in last_seen.items():
+        _, address, first_port, port_count = lease
+        # The leader is among the controllers, and no replica that answers lags it by more than MAX_REPLICA_LAG.
+        end = max(min(times.get(node, 0) for node in CONTROLLERS), max(times.values()) - MAX_REPLICA_LAG)
+        for port in range(first_port, first_port + port_count):
+            quarantines[address, port].append((first_seen[lease], end))
+    return dict(quarantines)
+
+
+def check_fenced_leases(record, statistics):
+    """P2, S5, S7: no packet passes under a fenced lease, although a crashed agent's kernel program still uses it."""
+    quarantines = find_quarantines(record)
+
+    def is_fenced(endpoint, departure_time, arrival_time):
+        return any(start < departure_time and arrival_time < end for start, end in quarantines.get(endpoint, []))
+
+    for packet in (packet for packet in record.server_packets if packet.source in quarantines):
+        if (departure := record.find_departure(packet)) and is_fenced(packet.source, departure[1], packet.time):
+            yield packet.time, f"the request {packet} passed under a fenced lease"
+    replies = group_by(itertools.chain(*record.tuple_replies.values()), lambda packet: packet.tag)
+    statistics["replies_to_fenced_leases"] = sum(
+        is_fenced(packet.destination, packet.time, packet.time) for packet in itertools.chain(*replies.values()))
+    for packet in itertools.chain(*record.client_packets.values()):
+        if packet.is_outgoing or packet.is_error:
+            continue
+        # A flow whose request was repeated from a new endpoint has a stream to each, with equal tags.
+        candidates = [reply for reply in replies.get(packet.tag, [])
+                      if reply.time <= packet.time and reply.destination[1] is not None]
+        if candidates and all(is_fenced(reply.destination, reply.time, packet.time) for reply in candidates):
+            yield packet.time, f"the reply {candidates[-1]} passed under a fenced lease"
 
 
 def check_durability(record, statistics):

@@ -125,16 +125,26 @@ class Record:
         return packets_by_flow
 
     @functools.cached_property
-    def bindings(self):
-        """Every Binding, in the order of `first_arrival`."""
-        departures, bindings = {}, {}
+    def departures(self):
+        """{a key of list_packet_identities(): (flow ID, the time of the first such packet from a VM)}."""
+        departures = {}
         for flow_id, packets in self.flow_packets.items():
             for packet in packets:
                 for identity in list_packet_identities(packet) if packet.is_outgoing else []:
                     departures.setdefault(identity, (flow_id, packet.time))
+        return departures
+
+    def find_departure(self, server_packet):
+        """Returns (flow ID, time) of the VM's packet that the server received as `server_packet`, or None."""
+        identities = [] if server_packet.is_outgoing else list_packet_identities(server_packet)
+        return next(filter(None, map(self.departures.get, identities)), None)
+
+    @functools.cached_property
+    def bindings(self):
+        """Every Binding, in the order of `first_arrival`."""
+        bindings = {}
         for packet in self.server_packets:
-            identities = [] if packet.is_outgoing else list_packet_identities(packet)
-            if departure := next(filter(None, map(departures.get, identities)), None):
+            if departure := self.find_departure(packet):
                 flow_id, time = departure
                 binding = bindings.setdefault((flow_id, packet.source), Binding(
                     flow_id, packet.protocol, packet.source, packet.destination, time, time, packet.time))

@@ -237,6 +237,18 @@ class RecordBuilder:
         self.add_leases(CONTROLLERS[0], 103.2, [quarantined], [LEASE])
         return self.add_leases(CONTROLLERS[0], end_time, [], [quarantined])
 
+    def add_fence(self, controllers=CONTROLLERS):
+        """`controllers` show LEASE as quarantined from 104.1 until 107."""
+        for node in controllers:
+            self.add_leases(node, 104, [LEASE._replace(state="quarantined")], [LEASE]).add_leases(node, 107)
+        return self
+
+    def add_late_replies(self, arrival_time, *transmissions):
+        """The server sends one tag at each (time, public port) of `transmissions`, and client 1 receives it once."""
+        for time, port in transmissions:
+            self.add_server_packet(time, True, (PUBLIC_ADDRESS, port), tag=build_tag(Kind.LATE_REPLY))
+        return self.add_delivery(1, 2000, arrival_time, tag=build_tag(Kind.LATE_REPLY))
+
     def add_delayed_reply(self, delay):
         public = (PUBLIC_ADDRESS, 1024)
         self.add_request(1, 2000, public, 101, tag=build_tag(Kind.REQUEST))

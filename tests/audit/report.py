@@ -10,7 +10,8 @@ CHECKS = {name: function for module in (agent_checks, availability_checks, flow_
           for name, function in vars(module).items() if name.startswith("check_")}
 # A run in which one of these is zero has not exercised a promise, and fails.
 REQUIRED_STATISTICS = ["delivered_packets", "delivered_fragments", "unsolicited_packets", "protected_flows",
-                       "refused_udp", "acknowledged_writes", "max_convergence_ms", "flows_below_floor", "logged_flows"]
+                       "tuples_reused_by_another_vm", "refused_udp", "acknowledged_writes", "max_convergence_ms",
+                       "flows_below_floor", "logged_flows"]
 MAX_PRINTED_VIOLATIONS = 2
 
 

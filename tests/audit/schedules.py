@@ -22,8 +22,11 @@ def flood_host(host, *floods, duration=6, concurrent_faults=()):
     return [(0, "flood_agent", host, duration, floods), *concurrent_faults, (duration + 2, "run_without_fault", 2)]
 
 
+# A VM takes every free block of its pool and is replaced, so its tuples pass to other VMs during the next faults.
+REASSIGNMENT_ROUNDS = [[(0, "exhaust_ports", "shop-3", 3)], [(0, "replace_vm", "shop-3")]]
 SCHEDULES = {
     "borders": [
+        *REASSIGNMENT_ROUNDS,
         [(0, "kill_node", "border-0", "old", 3), (1, "kill_node", "border-1", "empty", 3)],
         [(0, "pause_node", "border-2", 4), (0.5, "kill_node", "host-1", "keep", 0.5)],
         [(0, "partition_node", "border-0", "in", 4)],
@@ -31,6 +34,7 @@ SCHEDULES = {
         [(0, "restart_nodes", assign_disks(BORDERS, "old", "empty", "keep"), 0.5)],
     ],
     "controllers": [
+        *REASSIGNMENT_ROUNDS,
         [(0, "kill_node", "leader", "empty", 1), (0.5, "hand_over_agent", "host-0")],
         [(0, "pause_node", "leader", 3)],
         [(0, "partition_node", "leader", "in", 3)],
@@ -43,17 +47,20 @@ SCHEDULES = {
          (2, "kill_node", "host-1", "old", 1), (8, "kill_node", "host-0", "empty", 1)],
     ],
     "changes": [
+        *REASSIGNMENT_ROUNDS,
         [(0, "run_without_fault", 10)],
         [(0, "swap_addresses"), (0, "replace_vm", "shop-3"), (0, "freeze_lease_map", "border-1", 5)],
         [(0, "migrate_vm", "shop-0"), (0, "drain_border", "border-2", 3), (1, "hand_over_agent", "host-2")],
     ],
     "stopped_agents": [
+        *REASSIGNMENT_ROUNDS,
         [(0, "pause_without_revocation", "host-0", 7)],
         [(0, "limit_ports", "shop", 80, 5), (2, "hand_over_agent", "host-0")],
         [(0, "crash_without_revocation", "host-1", 4)],
         [(0, "swap_addresses", "host-0", 8), (0, "crash_agent", "host-1", 9)],
     ],
     "degradation": [
+        *REASSIGNMENT_ROUNDS,
         [(0, "partition_border_from_host", "border-0", "host-0", "both", 4),
          (0, "partition_border_from_host", "border-1", "host-1", "out", 4),
          (0, "partition_border_from_host", "border-2", "host-2", "in", 4)],
@@ -105,12 +112,14 @@ EXTENDED_SCHEDULES = {
          (4.8, "restart_nodes", assign_disks(BORDERS, "keep", "keep", "keep"), 3)],
     ],
     "floods": [
+        *REASSIGNMENT_ROUNDS,
         flood_host("host-0", ("shop", "tcp", "port")),
         flood_host("host-0", ("blog", "udp", "blocks")),
         flood_host("host-2", ("wiki", "tcp", "blocks")),
         flood_host("host-0", ("blog", "icmp", "blocks")),
     ],
     "combined_floods": [
+        *REASSIGNMENT_ROUNDS,
         flood_host("host-0", ("shop", "udp", "blocks"), ("blog", "udp", "blocks")),
         flood_host("host-2", ("shop", "udp", "port"), ("wiki", "tcp", "blocks"), ("wiki", "icmp", "port")),
         flood_host("host-0", ("blog", "udp", "blocks"), duration=12,
@@ -175,7 +184,7 @@ def draw_round(generator):
 
 def draw_schedule(seed, round_count):
     """Returns `round_count` rounds of faults, and replaces the persistent streams before every third."""
-    generator, schedule = random.Random(seed), []
+    generator, schedule = random.Random(seed), [*REASSIGNMENT_ROUNDS]
     for index in range(round_count):
         if index % 3 == 0:
             schedule += [[(0, "end_streams")], start_streams("shop-0", "shop-1", "shop-2", rate=30, stream_share=0.2)]

@@ -9,7 +9,6 @@ import errno
 import functools
 import itertools
 import json
-import random
 import socket
 import struct
 import threading
@@ -54,7 +53,6 @@ def limit_rate(items, rate):
 class Transfer:
     def __init__(self, cluster):
         self.cluster = cluster
-        self.generator = random.Random(1)
         self.server = cluster.call_in("internet", lambda: open_socket(socket.SOCK_DGRAM, 0,
                                                                       (SERVER_ADDRESS, SERVER_PORT)))
         self.vm_sockets = {name: cluster.call_in(name, lambda: open_socket(socket.SOCK_RAW, socket.IPPROTO_UDP,
@@ -84,10 +82,6 @@ class Transfer:
                 drain_socket(self.server, self.record_source)
         drain_socket(self.server, self.record_source)
         return self.public_ports[name]
-
-    def open_few_flows(self, name):
-        time.sleep(0.2)
-        return self.open_flows(name, self.generator.sample(PUBLIC_PORTS, 20))
 
     def count_received_datagrams(self, name):
         sources = []
@@ -194,9 +188,6 @@ def verify_transfer(transfer, free_address, new_reuse_delay="5s", port_step=2):
         transfer.apply_manifest(gateways=[NEW_GATEWAY | dict(addresses=[ADDRESS], reuse_delay=new_reuse_delay,
                                                              min_ports_per_vm=len(PUBLIC_PORTS))])
         wait_until(lambda: transfer.open_flows("new-vm", PUBLIC_PORTS[:10]), TRANSFER_TIMEOUT, f"new-vm on {ADDRESS}")
-        transfer.open_flows("new-vm", PUBLIC_PORTS)
-        # Refusing that many flows can saturate the agent, and no probation ends while it drops inbound packets.
-        wait_until(lambda: transfer.open_few_flows("new-vm") & silent_ports, TRANSFER_TIMEOUT, "the end of a probation")
         wait_until(lambda: len(transfer.open_flows("new-vm", PUBLIC_PORTS) & silent_ports) > len(silent_ports) / 4,
                    TRANSFER_TIMEOUT, "flows of new-vm in the streamed blocks")
         time.sleep(STREAM_INTERVAL)
@@ -204,9 +195,9 @@ def verify_transfer(transfer, free_address, new_reuse_delay="5s", port_step=2):
     assert len(transfer.public_ports["new-vm"].intersection(streamed_ports)) == 0
 
 
-# An agent that gets little CPU limits thousands of streams as a flood, and no probation ends under that limit.
+# An agent that gets little CPU limits 10,000 streams as a flood, and no probation ends under that limit.
 @pytest.mark.parametrize("free_address, new_reuse_delay, port_step", [
-    (delete_host, "1s", OLD_BLOCK_SIZE), pytest.param(delete_host, "1s", 2, marks=extended),
+    (delete_host, "1s", 16), pytest.param(delete_host, "1s", 2, marks=extended),
     *(pytest.param(function, "5s", 2, marks=extended)
       for function in (remove_address, delete_gateway, kill_holder, force_cold_start))])
 def test_streams_do_not_reach_the_next_tenant(transfer, free_address, new_reuse_delay, port_step):

@@ -165,6 +165,12 @@ VIOLATIONS = {
         address=ADDRESSES["blog"])),
     "silent_drop_after_earlier_syn": ("check_refusals", lambda builder: builder.add_flooded_syn_timeout(
         arrival_time=99)),
+    "request_under_a_fenced_lease": ("check_fenced_leases", lambda builder: builder.add_fence().add_flow(
+        1, 2002, 1026, 106.9, lost_indexes=[0])),
+    "reply_under_a_fenced_lease": ("check_fenced_leases", lambda builder: builder.add_fence(
+        CONTROLLERS[:1]).add_late_replies(104.6, (104.5, 1024))),
+    "repeated_reply_under_a_fenced_lease": ("check_fenced_leases", lambda builder: builder.add_fence().add_late_replies(
+        105.1, (104.5, 1024), (105, 1024), (105.2, 4096))),
     "short_quarantine": ("check_lease_ends", lambda builder: builder.add_revocation(104.8)),
     "tcp_in_released_block": ("check_block_reuse", lambda builder: builder.add_flow(2, 2002, 1080, 103.9, "tcp")),
     "tcp_after_disruption_without_revocation": ("check_block_reuse", lambda builder: builder.add_event(
@@ -260,6 +266,11 @@ PERMITTED_CHANGES = {
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
     "loss_while_router_cannot_withdraw_a_border": lambda builder: builder.add_lossy_flow(25).add_event(
         "stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], "keep"),
+    "equal_tags_to_a_fenced_and_a_new_endpoint": lambda builder: builder.add_fence().add_late_replies(
+        105.1, (104.5, 1024), (105, 4096)),
+    "reply_sent_before_the_fence": lambda builder: builder.add_fence().add_late_replies(104.6, (104, 1024)),
+    "reply_after_the_last_poll_of_a_quarantine": lambda builder: builder.add_fence().add_late_replies(
+        107.1, (106.9, 1024)),
     "quarantine": lambda builder: builder.add_revocation(105),
     "tcp_in_revoked_block": lambda builder: builder.add_revoked_host().add_flow(
         2, 2002, 1080, 102.1, "tcp"),

@@ -36,9 +36,6 @@ def test_promises_hold_under_faults(schedule_name, fast_path, tmp_path):
     print(report)
     if not report.is_success():
         pytest.fail(f"the record in {tmp_path / 'record'} failed the audit: see the captured output", pytrace=False)
-    # A VM keeps its blocks while it runs, so only these schedules are certain to pass a tuple to another VM.
-    if schedule_name == "hosts" or schedule_name.startswith("streams"):
-        assert report.statistics["tuples_reused_by_another_vm"] > 0
     if (schedule_name, fast_path) == ("stopped_agents", "on"):
         assert report.statistics["flows_opened_without_agent"] > 0
     if schedule_name == "streams_after_kill":
