@@ -79,3 +79,22 @@ def test_leader_with_a_wrong_clock_uses_the_median_of_the_controllers(create_clu
     # Both remaining controllers have a wrong clock, which must not be the origin of a relative time.
     lookup_time = datetime.datetime.fromisoformat(cluster.get_json("lookup", "203.0.113.1:2000", "--at", "2s")["at"])
     assert abs(lookup_time.timestamp() - time.time()) < CLOCK_OFFSET_SECONDS / 2
+
+
+def test_deadline_ignores_the_clock_of_the_controller_that_takes_the_request(create_cluster):
+    cluster = create_cluster().start("--hosts", 1, "--borders", 1)
+    restart_with_clock_offset(cluster, "controller-2", CLOCK_OFFSET_SECONDS)
+    log_path = cluster.log_directory / "controller-2-shifted.log"
+    wait_until(lambda: "off the other controllers" in log_path.read_text() and is_voting(cluster, "controller-2"),
+               timeout=60, description="the warning and the vote of controller-2")
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
+
+    wait_until(lambda: "error" not in ApiSession(cluster, server_index=2).send_request(
+        "POST", "/v1/addresses/203.0.113.1/drain?deadline=2h", expected_status=None), 60, "the drain")
+
+    def get_deadline():
+        return cluster.get_json("get", "gateway", "shop")["status"]["addresses"][0].get("deadline")
+
+    deadline = datetime.datetime.fromisoformat(wait_until(get_deadline, 60))
+    assert abs(deadline.timestamp() - time.time() - 2 * 3600) < CLOCK_OFFSET_SECONDS / 2
+    assert_connected(pair)
