@@ -12,6 +12,7 @@ import contextlib
 import dataclasses
 import fcntl
 import hashlib
+import ipaddress
 import json
 import os
 import pathlib
@@ -91,6 +92,14 @@ class Devices:
             run_command(["ip", "link", "property", "add", "dev", f"if{self.indexes[device]}", "altname", label],
                         timeout=10)
             self.labels[label] = device
+
+    def prevent_flooding(self, device: str, address: str) -> None:
+        """Adds the entry that keeps a bridge from flooding the frames to the gateway of the VM with `address`."""
+        ports = json.loads(run_command(["ip", "-json", "link", "show", "type", "bridge_slave"], timeout=10))
+        if device in self.indexes and any(port.get("ifindex") == self.indexes[device] for port in ports):
+            mac_address = f"02:62:{ipaddress.IPv4Address(address).packed.hex(':')}"
+            run_command(["bridge", "fdb", "replace", mac_address, "dev", f"if{self.indexes[device]}", "master",
+                         "permanent"], timeout=10)
 
     def remove_label(self, label: str) -> None:
         run_command(["ip", "link", "property", "del", "dev", f"if{self.indexes[self.labels.pop(label)]}",
@@ -431,6 +440,8 @@ def label_started_guest(domain: ElementTree.Element) -> None:
             devices.remove_label(label)
     if guest := parse_guest(domain, "running", devices):
         devices.add_label(guest.label, guest.device)
+        # A migrated or restored guest knows its gateway's MAC address before the agent attaches it.
+        devices.prevent_flooding(guest.device, guest.address)
 
 
 def record_release(config: Config, domain: ElementTree.Element) -> None:

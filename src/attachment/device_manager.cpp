@@ -24,6 +24,9 @@ constexpr MacAddress kSilentGuestAddress{0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
 /// Between the ARP requests to a guest that has sent nothing. The interval doubles.
 constexpr Duration kMinQueryInterval = 250ms;
 constexpr Duration kMaxQueryInterval = 30s;
+/// A bridge can take 1 s to forward on a TAP that was opened again.
+constexpr int kAnnouncementCount = 10;
+constexpr Duration kAnnouncementInterval = 250ms;
 
 std::size_t write_frames(int descriptor, const EthernetHeader& header, const WriteGate* gate,
                          std::size_t /*thread_index*/, DeviceManager::Packets packets) {
@@ -201,7 +204,11 @@ bool DeviceManager::is_opening_interfaces() const {
 
 void DeviceManager::detach_device(VmId vm_id) {
   if (const auto entry = devices_.find(vm_id); entry != devices_.end()) {
-    close_port(*entry->second);
+    Device& device = *entry->second;
+    const MacAddress address = device.owner.value_or(FlowOwner()).mac_address;
+    detached_guests_[device.request.vm->uid()] =
+        address != MacAddress{} ? address : device.previous_guest_address;
+    close_port(device);
     devices_.erase(entry);
     schedule_publication(0s);
   }
@@ -314,7 +321,13 @@ void DeviceManager::publish_requests() {
   VmRequests requests;
   for (const auto& [vm_id, device] : devices_) {
     requests[vm_id] = device->request;
+    if (const auto guest = detached_guests_.find(device->request.vm->uid());
+        guest != detached_guests_.end() && guest->second != MacAddress{}) {
+      device->previous_guest_address = guest->second;
+      device->announcement_count = kAnnouncementCount;
+    }
   }
+  detached_guests_.clear();
   const std::uint64_t publication = ++publication_count_;
   watcher_.value().set_requests(
       std::move(requests), std::bind_front(bind_to_loop(&DeviceManager::finish_pass), publication),
@@ -468,6 +481,10 @@ void DeviceManager::watch_port(Device& device, std::shared_ptr<EthernetPort> por
     query_interval_ = kMinQueryInterval;
     query_timer_.set_timeout(0s);
   }
+  if (device.announcement_count != 0) {
+    device.port->send_announcement(device.previous_guest_address);
+    announcement_timer_.set_timeout(kAnnouncementInterval);
+  }
 }
 
 void DeviceManager::watch_packets(Device& device) {
@@ -617,6 +634,16 @@ void DeviceManager::query_silent_guests() {
   if (has_silent_guest) {
     query_timer_.set_timeout(query_interval_);
     query_interval_ = std::min(2 * query_interval_, kMaxQueryInterval);
+  }
+}
+
+void DeviceManager::announce_gateways() {
+  for (const auto& [vm_id, device] : devices_) {
+    if (device->port && device->announcement_count != 0) {
+      --device->announcement_count;
+      device->port->send_announcement(device->previous_guest_address);
+      announcement_timer_.set_timeout(kAnnouncementInterval);
+    }
   }
 }
 

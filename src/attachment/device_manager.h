@@ -130,6 +130,10 @@ class DeviceManager {
     /// The guest of the agent's TAP has no NAT until the pass after this publication has made its
     /// entry in their bridge static.
     std::uint64_t bridge_entry_publication = 0;
+    /// The guest of the VM's previous attachment, or zero. It gets `announcement_count` more
+    /// announcements, because the gateway's MAC address changes with the VM's address.
+    MacAddress previous_guest_address{};
+    int announcement_count = 0;
     /// The port is not read until the pass after this publication shows whether its TAP is open.
     std::uint64_t tap_check_publication = 0;
   };
@@ -158,6 +162,7 @@ class DeviceManager {
   bool accept_guest(Device& device);
   bool may_be_undeclared_guest(const Device& device) const;
   void query_silent_guests();
+  void announce_gateways();
   void watch_port(Device& device, std::shared_ptr<EthernetPort> port);
   void close_port(Device& device);
   void close_in_background(std::shared_ptr<EthernetPort> port);
@@ -190,6 +195,9 @@ class DeviceManager {
   MonotonicTime confirmation_time_;
   Duration query_interval_{};
   Timer query_timer_{loop_, [this] { query_silent_guests(); }};
+  /// The guests of the VMs that were detached since the last publication, by the VM's UID.
+  std::map<std::uint64_t, MacAddress> detached_guests_;
+  Timer announcement_timer_{loop_, [this] { announce_gateways(); }};
   /// Starts with the first TAP of the agent, or the first binding that has no GuestWatch.
   std::optional<TapMonitor> tap_monitor_;
   PacketArena send_arena_;

@@ -96,6 +96,13 @@ ArpFrame EthernetGateway::make_guest_query() const {
   return query;
 }
 
+ArpFrame EthernetGateway::make_announcement(const MacAddress& mac_address) const {
+  ArpFrame announcement = make_guest_query();
+  announcement.ethernet.destination = mac_address;
+  announcement.target_address = announcement.sender_address;
+  return announcement;
+}
+
 void EthernetGateway::add_alternative_address(const MacAddress& mac_address) {
   if (alternative_addresses_.size() < kMaxAlternativeCount &&
       std::ranges::count(alternative_addresses_, mac_address) == 0) {

@@ -71,6 +71,9 @@ class EthernetGateway {
   std::optional<ArpFrame> answer_arp_request(std::span<const std::uint8_t> frame);
   /// Returns the next hop's ARP request for the VM's address.
   ArpFrame make_guest_query() const;
+  /// Returns the next hop's gratuitous ARP request for the station with `mac_address` alone. Other
+  /// VMs on its network know the same next hop by other MAC addresses.
+  ArpFrame make_announcement(const MacAddress& mac_address) const;
 
   Ipv4Address get_next_hop() const { return next_hop_; }
   /// The destination is the source of the last accepted packet with the VM's address, or zero.

@@ -47,6 +47,11 @@ void EthernetPort::send_guest_query() {
                  gateway_.make_guest_query());
 }
 
+void EthernetPort::send_announcement(const MacAddress& mac_address) {
+  send_arp_frame(arp_descriptor_.is_valid() ? get_arp_descriptor() : get_descriptor(),
+                 gateway_.make_announcement(mac_address));
+}
+
 std::uint64_t EthernetPort::query_overflow_count() const {
   return query_socket_memory(get_descriptor(), SK_MEMINFO_DROPS, /*fallback=*/0) +
          query_socket_memory(get_arp_descriptor(), SK_MEMINFO_DROPS, /*fallback=*/0);

@@ -17,6 +17,8 @@ class EthernetPort final : public DevicePort {
   void answer_arp_requests();
   /// Asks the guest for its MAC address.
   void send_guest_query();
+  /// See EthernetGateway::make_announcement.
+  void send_announcement(const MacAddress& mac_address);
 
   EthernetGateway& get_gateway() { return gateway_; }
   /// Returns the number of frames that did not fit the receive queue of a packet socket.

@@ -103,6 +103,25 @@ def test_guest_that_sends_only_from_a_prefix_restarts_without_a_controller(creat
     assert has_nat(cluster, guest), "the guest's frames are dropped as other_guest"
 
 
+@pytest.mark.parametrize("is_bridged", [False, True])
+def test_guest_learns_the_gateways_mac_address_after_a_change_of_its_address(create_cluster, guest, is_bridged):
+    cluster = start_region(create_cluster(), "auto")
+    plug_guest(cluster, guest, "bn-web")
+    if is_bridged:
+        run_ip_commands(cluster, "host-0", "link add br0 up type bridge", "link set bn-web master br0")
+    # The guest's neighbor entry does not expire during the test.
+    guest.run_script("sysctl -qw net.ipv4.neigh.eth0.base_reachable_time_ms=3600000"
+                     " net.ipv4.neigh.eth0.delay_first_probe_time=3600")
+    configure_address(guest, "eth0")
+    declare_vm(cluster, "web", "10.0.0.5", "bn-web")
+    assert has_nat(cluster, guest)
+
+    guest.run_script("ip address add 10.0.0.6/32 dev eth0; ip address delete 10.0.0.5/32 dev eth0")
+    declare_vm(cluster, "web", "10.0.0.6", "bn-web")
+
+    assert has_nat(cluster, guest), "the guest sends to the previous MAC address"
+
+
 def declare_macvlan_guest(cluster, guest):
     """Returns after the guest's answer to the agent's ARP request has pinned it."""
     plug_guest(cluster, guest, "vnet0")

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import json
+import select
 import shutil
 import socket
 import uuid
@@ -196,6 +197,32 @@ def test_declaration_follows_guest_through_migration_and_shutdown(start_hypervis
     destination.destroy_guest(guest)
     destination.run_hook(guest, "release")
     wait_until(lambda: get_hosts(cluster) == {})
+
+
+def test_bridge_floods_no_packet_of_a_migrated_guest_before_its_declaration(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    guest, neighbor = create_guest("web", "shop"), create_guest("db", "lab")
+    hypervisor.plug_nic(guest, "vnet0")
+    hypervisor.plug_nic(neighbor, "vnet1", "52:54:00:00:00:0b")
+    run_ip_commands(cluster, "host-0", "link add br0 up type bridge", "link set vnet0 master br0",
+                    "link set vnet1 master br0")
+    capture = neighbor.namespace.call(lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(0x0800)))
+    guest.namespace.run_script("ip neigh replace 169.254.1.1 lladdr 02:62:0a:00:00:05 dev vnet0")
+    flow = guest.open_flow(cluster)
+
+    def is_flooded(text):
+        flow.client.sendto(text, flow.server.getsockname())
+        while select.select([capture], [], [], 0.3)[0]:
+            if text in capture.recv(2000):
+                return True
+        return False
+
+    wait_until(lambda: is_flooded(b"before the hook"))
+    hypervisor.set_state(guest, "paused (migrating)")
+
+    hypervisor.run_hook(guest, "started")
+
+    assert not is_flooded(b"after the hook")
 
 
 def test_source_does_not_declare_a_guest_whose_post_copy_migration_has_failed(start_hypervisors, create_guest):
