@@ -53,7 +53,7 @@ class CommandError(Exception):
     """A command failed; a later attempt may succeed."""
 
 
-def run_command(arguments: list[str], input_text: str = "", timeout: float = 60) -> str:
+def run_process(arguments: list[str], input_text: str = "", timeout: float = 60) -> subprocess.CompletedProcess[str]:
     try:
         result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=timeout,
                                 env={**os.environ, "LC_ALL": "C"})
@@ -61,7 +61,11 @@ def run_command(arguments: list[str], input_text: str = "", timeout: float = 60)
         raise CommandError(str(error)) from error
     if result.returncode != 0:
         raise CommandError(result.stderr.strip())
-    return result.stdout
+    return result
+
+
+def run_command(arguments: list[str], input_text: str = "", timeout: float = 60) -> str:
+    return run_process(arguments, input_text, timeout).stdout
 
 
 class Config:
@@ -190,10 +194,14 @@ class Declarations:
         self.config = config
         self.conflict_times: dict[str, float] = {}
 
-    def list_vms(self) -> list[Resource]:
-        output = run_command([*self.config.cli, "-o", "json", "get", "vms", f"--host={self.config.host_name}"])
-        vms: list[Resource] = json.loads(output)["vms"]
-        return vms
+    def list_vms(self) -> tuple[list[Resource], bool]:
+        """Also returns whether the list may be stale, which the CLI reports as a warning."""
+        result = run_process([*self.config.cli, "-o", "json", "get", "vms", f"--host={self.config.host_name}"])
+        return json.loads(result.stdout)["vms"], bool(result.stderr)
+
+    def is_waiting_for_name(self) -> bool:
+        return any(time.monotonic() - conflict_time < NAME_RELEASE_TIMEOUT_SECONDS
+                   for conflict_time in self.conflict_times.values())
 
     def delete_vm(self, vm: Resource) -> None:
         run_command([*self.config.cli, "delete", "--yes", f"--uid={vm['uid']}", f"--generation={vm['generation']}",
@@ -281,9 +289,9 @@ class HostReconciler:
             if guests == self.verified_guests and time.monotonic() < self.verification_deadline:
                 return True
             self.verified_guests = None
-            self.declared = self.declarations.list_vms()
+            self.declared, may_be_stale = self.declarations.list_vms()
             self.update_labels(guests, devices)
-            if self.update_declarations(guests, self.declared, devices):
+            if self.update_declarations(guests, self.declared, devices) and not may_be_stale:
                 self.verified_guests = guests
                 self.verification_deadline = time.monotonic() + VERIFICATION_INTERVAL_SECONDS
                 return True
@@ -415,6 +423,8 @@ def watch_host(config: Config) -> None:
             if time.monotonic() >= deadline:
                 is_current = reconciler.reconcile_host()
                 reconciler.renew_certificate()
+                if reconciler.declarations.is_waiting_for_name():
+                    delay = POLL_INTERVAL_SECONDS
                 deadline = time.monotonic() + delay
                 delay = min(2 * delay, MAX_SCAN_INTERVAL_SECONDS if is_current else MAX_RETRY_DELAY_SECONDS)
             time.sleep(POLL_INTERVAL_SECONDS)

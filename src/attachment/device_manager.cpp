@@ -265,6 +265,9 @@ std::string DeviceManager::get_error(VmId vm_id) const {
     return {};
   }
   const Device& device = *entry->second;
+  if (device.port && down_vm_ids_.contains(vm_id)) {
+    return "it is down; set it up with `ip link set`";
+  }
   const auto station =
       device.port ? device.port->get_gateway().get_refused_station() : std::nullopt;
   if (!station) {
@@ -339,6 +342,9 @@ void DeviceManager::publish_requests() {
 void DeviceManager::apply_result(ReconcileResult result) {
   counters_.vm_interface_drop_count = result.vm_interface_drop_count;
   counters_.underlay_drop_count = result.underlay_drop_count;
+  if (result.is_complete) {
+    down_vm_ids_ = std::move(result.down_vm_ids);
+  }
   for (InterfaceUpdate& update : result.updates) {
     const auto entry = devices_.find(VmId(update.vm->attachment_id()));
     if (entry != devices_.end() && entry->second->request.vm == update.vm) {

@@ -192,6 +192,8 @@ class DeviceManager {
   boost::unordered_flat_map<VmId, std::unique_ptr<Device>> devices_;
   std::map<VmId, proto::HandoverDevice> inherited_devices_;
   std::optional<std::map<VmId, FlowOwner>> inherited_owners_;
+  /// See ReconcileResult. Such a VM keeps its port and its flows.
+  std::set<VmId> down_vm_ids_;
   MonotonicTime confirmation_time_;
   Duration query_interval_{};
   Timer query_timer_{loop_, [this] { query_silent_guests(); }};

@@ -132,6 +132,10 @@ ReconcileResult InterfaceReconciler::reconcile_interfaces() {
         result.updates.push_back(std::move(*update));
       }
       pin_guest_entry(vms_.at(vm_id), *links);
+      if (const Link* link = find_vm_link(*vms_.at(vm_id).vm, *links).value_or(nullptr);
+          link != nullptr && !link->is_up) {
+        result.down_vm_ids.insert(vm_id);
+      }
     }
     release_gateway_ports(*policy);
     sample_drops(*links, *policy);

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "attachment/flow_owner.h"
@@ -55,6 +56,8 @@ struct ReconcileResult {
   /// See InterfaceDropCounter.
   std::uint64_t vm_interface_drop_count = 0;
   std::uint64_t underlay_drop_count = 0;
+  /// The VMs whose interface is administratively down.
+  std::set<VmId> down_vm_ids;
   /// False if the kernel's state could not be read.
   bool is_complete = false;
   /// Whether a transient failure calls for another pass soon.

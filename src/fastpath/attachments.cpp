@@ -28,7 +28,10 @@ Status Attachments::check_kernel_support() {
 }
 
 Attachments::~Attachments() {
-  loop_.post([this] { loop_.stop(); });
+  loop_.post([this] {
+    detach_due_programs(kNoDeadline);
+    loop_.stop();
+  });
   thread_.join();
 }
 
@@ -37,10 +40,12 @@ void Attachments::attach_program(int program_descriptor, unsigned interface_inde
                                  bool checks_index) {
   loop_.post([=, this] {
     Request& request = requests_[{interface_index, hook == Hook::Xdp}];
+    const bool was_detaching = std::exchange(request.detach_time, kNoDeadline) != kNoDeadline;
     if (request.link && request.target.hook != hook) {
       std::exchange(request.link, nullptr)->detach();
     }
-    if (request.link && request.program_descriptor == program_descriptor && !on_attached) {
+    if (request.link && request.program_descriptor == program_descriptor && !on_attached &&
+        !was_detaching) {
       return;
     }
     request.program_descriptor = program_descriptor;
@@ -51,20 +56,38 @@ void Attachments::attach_program(int program_descriptor, unsigned interface_inde
 }
 
 void Attachments::detach_program(unsigned interface_index,
-                                 const std::function<void()>& on_detaching) {
+                                 const std::function<void()>& on_detaching, Duration delay) {
   loop_.post([=, this] {
     if (on_detaching) {
       on_detaching();
     }
+    const MonotonicTime current_time = get_monotonic_time();
     for (const bool is_xdp : {true, false}) {
-      if (const auto entry = requests_.extract({interface_index, is_xdp})) {
-        failure_count_ -= entry.mapped().has_failed ? 1 : 0;
-        if (entry.mapped().link) {
-          entry.mapped().link->detach();
-        }
+      if (const auto entry = requests_.find({interface_index, is_xdp}); entry != requests_.end()) {
+        entry->second.on_attached = nullptr;
+        entry->second.detach_time = current_time + delay;
       }
     }
+    detach_due_programs(current_time);
   });
+}
+
+void Attachments::detach_due_programs(MonotonicTime time) {
+  MonotonicTime next_time = kNoDeadline;
+  for (auto entry = requests_.begin(); entry != requests_.end();) {
+    const Request& request = entry->second;
+    if (request.detach_time == kNoDeadline || request.detach_time > time) {
+      next_time = std::min(next_time, request.detach_time);
+      ++entry;
+      continue;
+    }
+    failure_count_ -= request.has_failed ? 1 : 0;
+    if (request.link) {
+      request.link->detach();
+    }
+    entry = requests_.erase(entry);
+  }
+  detach_timer_.set_deadline(next_time);
 }
 
 void Attachments::detach_inherited_programs(const std::function<void()>& on_detached) {
@@ -121,7 +144,8 @@ void Attachments::apply_request(Request& request) {
 void Attachments::repair_links() {
   repair_time_ = kNoDeadline;
   for (auto& [key, request] : requests_) {
-    if (request.has_failed || (!has_tcx() && request.target.hook != Hook::Xdp)) {
+    if (request.detach_time == kNoDeadline &&
+        (request.has_failed || (!has_tcx() && request.target.hook != Hook::Xdp))) {
       apply_request(request);
     }
   }

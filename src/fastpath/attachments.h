@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "fastpath/program_link.h"
+#include "io/clock.h"
 #include "io/event_loop.h"
 
 namespace blocknat::fastpath {
@@ -34,7 +35,9 @@ class Attachments {
   void attach_program(int program_descriptor, unsigned interface_index, Hook hook,
                       const std::function<void()>& on_attached = {},
                       Position position = Position::Last, bool checks_index = false);
-  void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {});
+  /// The program stays for `delay`, within which an attach_program needs no new link.
+  void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {},
+                      Duration delay = {});
   /// Detaches a predecessor's programs from the interfaces and hooks that have no request.
   void detach_inherited_programs(const std::function<void()>& on_detached = {});
 
@@ -48,8 +51,11 @@ class Attachments {
     std::function<void()> on_attached;
     std::unique_ptr<ProgramLink> link;
     bool has_failed = false;
+    MonotonicTime detach_time = kNoDeadline;
   };
 
+  /// Applies each detach_program whose delay ends by `time`.
+  void detach_due_programs(MonotonicTime time);
   Status update_link(Request& request);
   void apply_request(Request& request);
   /// Retries the failed requests, and restores the filters that another program has deleted.
@@ -66,6 +72,7 @@ class Attachments {
   std::optional<ReadWatcher> tc_watcher_;
   MonotonicTime repair_time_ = kNoDeadline;
   Timer repair_timer_{loop_, [this] { repair_links(); }};
+  Timer detach_timer_{loop_, [this] { detach_due_programs(get_monotonic_time()); }};
   std::thread thread_{[this] { loop_.run(); }};
 };
 

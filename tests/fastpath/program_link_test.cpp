@@ -146,5 +146,26 @@ TEST_F(TcxLinkTest, AttachmentsRetryAFailure) {
   EXPECT_FALSE(is_loopback_open());
 }
 
+TEST_F(TcxLinkTest, AttachmentCancelsADelayedDetachment) {
+  const FileDescriptor program = load_program(TC_ACT_SHOT);
+  std::atomic<int> callback_count = 0;
+  const auto count_callback = [&] { ++callback_count; };
+  Attachments attachments;
+  attachments.attach_program(program.get(), kLoopbackIndex, Hook::Ingress);
+  attachments.detach_program(kLoopbackIndex, {}, 1h);
+  attachments.detach_inherited_programs(count_callback);
+  ASSERT_TRUE(wait_until([&] { return callback_count == 1; }));
+  EXPECT_FALSE(is_loopback_open());
+
+  attachments.detach_program(kLoopbackIndex, {}, 20ms);
+  attachments.attach_program(program.get(), kLoopbackIndex, Hook::Ingress, count_callback);
+  ASSERT_TRUE(wait_until([&] { return callback_count == 2; }));
+  std::this_thread::sleep_for(100ms);
+  EXPECT_FALSE(is_loopback_open());
+
+  attachments.detach_program(kLoopbackIndex, {}, 20ms);
+  EXPECT_TRUE(wait_until(is_loopback_open));
+}
+
 }  // namespace
 }  // namespace blocknat::fastpath

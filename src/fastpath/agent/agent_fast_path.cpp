@@ -16,6 +16,10 @@ alignas(8) constexpr std::uint8_t kObjectFile[] = {
 #include "agent_program.o.inc"
 };
 
+/// A changed VM is attached again after the next pass. A new link would wait for RCU grace periods,
+/// one VM after another. Without an entry in `interface_owners`, the program takes no frame.
+constexpr Duration kDetachDelay = 3s;
+
 /// A successor uses that program until it has loaded its own.
 std::string get_filter_pin_name() {
   return std::string(AgentMapSet::kPinPrefix) + "bridge_port_filter";
@@ -143,7 +147,7 @@ void AgentFastPath::detach_vm(VmId vm_id) {
                other.second.attachment.interface_index == attachment.interface_index;
       })) {
     maps_.interface_owners.erase_key(&attachment.interface_index);
-    attachments_.detach_program(attachment.interface_index, restore_filter);
+    attachments_.detach_program(attachment.interface_index, restore_filter, kDetachDelay);
   }
   vms_.erase(entry);
   new_vm_ids_.erase(vm_id);

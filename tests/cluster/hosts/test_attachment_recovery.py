@@ -83,6 +83,23 @@ def test_programs_continue_while_a_new_agent_waits_for_its_disk(cluster):
     wait_for_guest(cluster, "web")
 
 
+def test_interface_that_is_down_is_diagnosed_and_keeps_its_flows(cluster):
+    declare_vm(cluster, "web", "10.0.0.5", "port0")
+    wait_for_guest(cluster, "web")
+    flow = UdpFlow.open(cluster, "web")
+
+    def is_diagnosed():
+        return "it is down" in cluster.run_cli("diagnose", "vm", "web", check=False).stdout
+
+    run_ip_commands(cluster, "host-0", "link set port0 down")
+    wait_until(is_diagnosed)
+    assert cluster.get_metric("host-0", "blocknat_agent_unattached_vms") == 1
+
+    run_ip_commands(cluster, "host-0", "link set port0 up")
+    wait_until(lambda: not is_diagnosed())
+    wait_until(flow.passes_reply)
+
+
 def test_declaration_is_saved_once_the_disk_accepts_it(cluster):
     path = get_data_directory(cluster) / "declaration"
     wait_until(path.exists)

@@ -275,6 +275,25 @@ def test_hook_restores_an_interface_that_someone_else_has_changed(start_hypervis
     guest.assert_uses_own_gateway(cluster)
 
 
+def test_hook_takes_no_stale_list_as_a_verification(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    guest = create_guest("web", "shop")
+    hypervisor.start_guest(guest, "vnet0")
+    guest.assert_uses_own_gateway(cluster)
+    hypervisor.stop_watcher()
+    stale_list = cluster.run_cli("-o", "json", "get", "vms").stdout
+    cluster.run_cli("delete", "--yes", "vms", "web")
+    cli_mock = hypervisor.directory / "blocknat"
+    cli_mock.write_text(f"#!/bin/sh\necho 'warning: this controller has no leader' >&2\necho '{stale_list}'\n")
+    cli_mock.chmod(0o755)
+    hypervisor.run_hook(guest, "reconnect")
+    hypervisor.wait_for_scan()
+
+    cli_mock.unlink()
+
+    wait_until(lambda: get_hosts(cluster), timeout=40)
+
+
 def test_invalid_metadata_keeps_the_vm_of_a_running_guest(start_hypervisors, create_guest):
     cluster, hypervisor, _ = start_hypervisors()
     guest = create_guest("web", "shop")
