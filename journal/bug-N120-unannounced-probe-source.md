@@ -12,7 +12,10 @@ If it finds no other, it uses the probe's destination, provided that this passes
 **Rejected.** Learning from the address probes themselves: they return through any border, and a lost one does not show whether its source or its path is at fault,
 which [N131](bug-N131-partial-share-loss.md) must know. Always using the destination as the source: some routers drop such a packet.
 
-**Cost.** One test a second per border and source in use, usually at most 256. Linux answers each with an ICMP error, which the border discards. The first probes from
+**The first version** sent valid packets, and expected to discard Linux's ICMP errors at the TUN device. Without a route to that device they left through the uplink, which
+the scenarios on TAPs reported. A test now has an invalid UDP checksum, so Linux stays silent.
+
+**Cost.** One test a second per border and source in use, usually at most 256. Each counts as a UDP checksum error in the border's kernel. The first probes from
 a rejected source are still lost, which can delay holds once, by a quarter of their length and a few seconds.
 
 **Tests.** `test_unannounced_address_behind_loose_reverse_path_checks`, `ProbeSourceTest` and `ProbeSourceMonitorTest`.

@@ -36,14 +36,13 @@ bool is_own_routing_error(std::span<const std::uint8_t> packet) {
          icmp.code == kIcmpNetworkUnreachable;
 }
 
-/// Returns true for this machine's ICMP error about a test of a probe source, which also reaches
-/// its UDP layer.
-bool is_source_test_error(std::span<const std::uint8_t> packet, std::uint64_t token) {
-  constexpr std::size_t kQuoteOffset = sizeof(Ipv4Header) + sizeof(IcmpHeader);
-  return packet.size() == kQuoteOffset + sizeof(LoopedProbe) &&
-         view_header<Ipv4Header>(packet.data()).protocol == IpProtocol::Icmp &&
-         is_looped_probe(packet.subspan(kQuoteOffset)) &&
-         parse_looped_probe(packet.subspan(kQuoteOffset)).token == token;
+/// Returns a test for ProbeSourceMonitor: a looped probe without a host ID. It also reaches this
+/// machine's UDP layer, which would answer with an ICMP error unless the checksum is invalid.
+auto build_source_test(Ipv4Address source, Ipv4Address local_address, std::uint64_t token) {
+  auto packet = build_looped_probe({.public_address = local_address, .token = token}, source);
+  UdpHeader& udp = view_header<LoopedProbe>(packet.data()).udp;
+  udp.checksum = udp.checksum == 1 ? 2 : 1;
+  return packet;
 }
 
 class TunUplink final : public Uplink {
@@ -86,8 +85,6 @@ class TunUplink final : public Uplink {
         bfd_responder_.handle_packet(packet, current_time, *this);
       } else if (is_own_routing_error(packet)) [[unlikely]] {
         forwarder.get_counters().count_drop(DropReason::SendError);
-      } else if (is_source_test_error(packet, source_test_token_)) [[unlikely]] {
-        continue;
       } else if (!router_socket_ || !is_looped_probe(packet)) {  // receive_probes has a copy.
         packets_.push_back(packet);
       }
@@ -126,8 +123,7 @@ class TunUplink final : public Uplink {
     if (const std::optional<RouterHop> hop =
             verdict.is_test_due ? select_hop(mix_bits(source.get_value())) : std::nullopt) {
       router_socket_->send_packet(
-          *hop, build_looped_probe(
-                    {.public_address = hop->local_address, .token = source_test_token_}, source));
+          *hop, build_source_test(source, hop->local_address, source_test_token_));
     }
     return verdict.is_accepted;
   }
@@ -142,11 +138,11 @@ class TunUplink final : public Uplink {
       if (!is_looped_probe(packet)) {
         continue;
       }
-      if (parse_looped_probe(packet).token == source_test_token_) {
+      if (const tunnel::AddressProbe probe = parse_looped_probe(packet); probe.host_id.is_valid()) {
+        packets_.push_back(packet);
+      } else if (probe.token == source_test_token_) {
         probe_sources_.handle_answer(
             Ipv4Address(view_header<Ipv4Header>(packet.data()).source.get()));
-      } else {
-        packets_.push_back(packet);
       }
     }
     forwarder.handle_uplink_packets(packets_, current_time);
