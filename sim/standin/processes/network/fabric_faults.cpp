@@ -39,6 +39,13 @@ void FabricFaults::set_rules(Ipv4Address address, std::span<const LinkFaultRule>
   has_changes_ |= std::exchange(rules_by_address_[address], node_rules) != node_rules;
 }
 
+void FabricFaults::drop_kernel_echoes(Ipv4Address address) {
+  // The kind and the argument of a tunnel::Echo with `is_for_kernel`.
+  rules_by_address_[address].losses += fmt::format(
+      "ip daddr {} udp length 56 @th,144,8 0x85 @th,256,32 1 drop\n", to_string(address));
+  has_changes_ = true;
+}
+
 Status FabricFaults::apply_rules() {
   if (!std::exchange(has_changes_, false)) {
     return {};

@@ -15,6 +15,8 @@ class FabricFaults {
  public:
   /// Replaces the rules of the node at `address`. They take effect in apply_rules.
   void set_rules(Ipv4Address address, std::span<const LinkFaultRule> rules);
+  /// Makes the host at `address` lose the echoes for its kernel program, until the next set_rules.
+  void drop_kernel_echoes(Ipv4Address address);
   [[nodiscard]] Status apply_rules();
 
  private:

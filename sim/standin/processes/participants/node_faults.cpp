@@ -165,6 +165,11 @@ Status NodeFaults::update_link_rules(const NodeSpec& node) {
   }
   if (context_.settings.uses_namespaces() && node.kind != launcher::NodeKind::Controller) {
     move_rules_to_fabric(node, rules);
+    // A pause stands for a stall of the whole host, which is revoked after host_timeout.
+    if (node.kind != launcher::NodeKind::Border &&
+        std::ranges::count(list_active_faults(node), FaultAction::Pause, &Fault::action) != 0) {
+      fabric_faults_.drop_kernel_echoes(node.address);
+    }
   }
   return write_link_faults(cluster_.get_link_faults_path(node), rules);
 }
