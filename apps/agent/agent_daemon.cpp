@@ -134,6 +134,9 @@ proto::HandoverProcess AgentDaemon::export_state() {
   for (const auto& host : core_->get_hosts()) {
     export_probations(*host, *state.mutable_core());
   }
+  for (const BorderId border_id : core_->get_borders().list_failed_borders()) {
+    state.mutable_core()->add_failed_border_ids(border_id.get_value());
+  }
   state.set_lock_descriptor(host_lock_->get_descriptor());
   state.set_tunnel_descriptor(tunnel_socket_->get_descriptor());
   state.set_link_descriptor(link_socket_ ? link_socket_->get_descriptor() : -1);
@@ -254,6 +257,9 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
   if (inherited_state != nullptr) {
     for (const auto& host : core_->get_hosts()) {
       import_probations(inherited_state->core(), *host);
+    }
+    for (const std::uint32_t border_id : inherited_state->core().failed_border_ids()) {
+      core_->assume_border_failure(BorderId(border_id), get_monotonic_time());
     }
   }
   if (memory_) {

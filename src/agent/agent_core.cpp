@@ -126,6 +126,11 @@ Status AgentCore::resume_host(HostIndex host_index, const proto::HandoverHost& c
   return {};
 }
 
+void AgentCore::assume_border_failure(BorderId border_id, MonotonicTime current_time) {
+  borders_.assume_failure(border_id, current_time);
+  apply_border_changes(current_time);
+}
+
 void AgentCore::apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,
                                          MonotonicTime current_time) {
   hosts_.at(host_index)->apply_stored_declaration(config, current_time);

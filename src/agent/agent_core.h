@@ -92,6 +92,8 @@ class AgentCore {
                                 MonotonicTime current_time);
 
   const std::vector<std::unique_ptr<HostAgent>>& get_hosts() const { return hosts_; }
+  /// See BorderMonitor::assume_failure. Call it after resume_host.
+  void assume_border_failure(BorderId border_id, MonotonicTime current_time);
   const BorderMonitor& get_borders() const { return borders_; }
   const BorderSelection& get_border_selection() const { return border_selector_.get_selection(); }
   const AgentCounters& get_counters() const { return counters_; }

@@ -243,6 +243,26 @@ void BorderMonitor::mark_lagging(Ipv4Address source, tunnel::LogPosition revisio
   }
 }
 
+std::vector<BorderId> BorderMonitor::list_failed_borders() const {
+  std::vector<BorderId> border_ids;
+  for (const Border& border : borders_) {
+    if (border.health >= BorderHealth::ReportedDown) {
+      border_ids.push_back(border.id);
+    }
+  }
+  return border_ids;
+}
+
+void BorderMonitor::assume_failure(BorderId border_id, MonotonicTime current_time) {
+  if (const auto border = std::ranges::find(borders_, border_id, &Border::id);
+      border != borders_.end()) {
+    current_time_ = current_time;
+    border->is_silent = true;
+    update_health(*border);
+    update_deadline();
+  }
+}
+
 void BorderMonitor::handle_stall(MonotonicTime current_time) {
   for (Border& border : borders_) {
     if (border.unanswered_since) {

@@ -74,6 +74,10 @@ class BorderMonitor {
   /// Avoids the border at `source`, which has `revision`, until it reports `required_revision`.
   void mark_lagging(Ipv4Address source, tunnel::LogPosition revision,
                     tunnel::LogPosition required_revision);
+  /// Returns the borders that are reported down, silent or not forwarding, for a successor.
+  std::vector<BorderId> list_failed_borders() const;
+  /// Counts a predecessor's failed border as silent until it answers a probe.
+  void assume_failure(BorderId border_id, MonotonicTime current_time);
   /// Records that any border may still relay at the request of a previous agent.
   void assume_inherited_relays(MonotonicTime current_time) {
     inherited_relay_end_time_ = current_time + tunnel::PathCheck::kLifetime;

@@ -154,6 +154,20 @@ TEST_F(BorderSelectionTest, OnlyAResumedAgentReportsASilentBorderToEveryOther) {
   EXPECT_EQ(count_informed_borders(), kRankedBorderCount);
 }
 
+TEST_F(BorderSelectionTest, ReloadedAgentAvoidsAFailedBorderUntilItAnswers) {
+  auto silent_border = border_replies.extract(first_request.border);
+  ASSERT_NE(send_traffic(1s), first_request.border);
+  const std::vector<BorderId> border_ids = core->get_borders().list_failed_borders();
+  ASSERT_EQ(border_ids.size(), 1U);
+
+  ASSERT_TRUE(resume_process());
+  core->assume_border_failure(border_ids.front(), current_time);
+
+  EXPECT_NE(send_request(4000).value().border, first_request.border);
+  border_replies.insert(std::move(silent_border));
+  EXPECT_EQ(send_traffic(2s), first_request.border);
+}
+
 TEST_F(BorderSelectionTest, AvoidsALaggingBorderWhileAllAreReportedDown) {
   for (const auto& [border, reply] : border_replies) {
     send_notice(get_border_endpoint(1), border, 5s);

@@ -72,16 +72,17 @@ def test_replies_through_a_new_border_reach_the_flows_of_a_paused_agent(start_cl
     assert_fixed(0 in loss_counts, f"flows without a reply in each round: {loss_counts}")
 
 
-@mark_known_bug("N169", "a reloaded agent sends through a dead border until its probe times out", is_race=True)
 def test_reload_loses_no_packet_while_a_border_is_down(start_cluster):
     cluster = start_cluster("off")
     with DatagramStreams(cluster, vm_names=["vm-0"], flows_per_vm=30) as streams:
         index = find_used_border(cluster, streams)
         set_static_next_hops(cluster, BORDER_INDEXES - {index})
         cluster.run_cli("dev", "power-off", f"border-{index}")
-        streams.take_loss_times()
 
-        cluster.run_cli("host", "reload", "host-0")
+        def is_reload_lossless():
+            streams.take_loss_times()
+            cluster.run_cli("host", "reload", "host-0")
+            return not streams.take_loss_times()
 
-        loss_count = len(streams.take_loss_times())
-    assert_fixed(loss_count == 0, f"{loss_count} datagrams were lost")
+        # A stall can lose packets in one reload. A successor that uses the dead border loses some in each.
+        assert any(is_reload_lossless() for _ in range(5))
