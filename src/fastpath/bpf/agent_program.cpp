@@ -83,6 +83,13 @@ bool is_port_unchanged(const VmPort& port, const PacketState& state) {
   return flow::load_shared(port.version) == state.port_version;
 }
 
+/// Handles a packet that is tracked but not rewritten, after is_port_unchanged has failed. A reload
+/// changes the port too, so the daemon decides. It tracks the packet again, as a duplicate, which
+/// would miscount a DNS query or answer.
+int handle_changed_port(const PacketState& state) {
+  return state.context.key.is_dns() ? drop_packet() : pass_to_daemon(SlowPathReason::FlowMismatch);
+}
+
 /// Fills in the inputs of the flow code. Returns false if the packet is not plain.
 template <Direction PacketDirection>
 bool read_packet(__sk_buff& buffer, PacketState& state) {
@@ -313,8 +320,8 @@ bool must_follow_diverted_packet(const __sk_buff& buffer, const AgentSettings& s
          is_flow_diverted(compute_diversion_key(*packet, context.vm_index), context.time_ns) != 0;
 }
 
-/// Handles an IPv4 frame from the port's guest to its gateway. Only UDP segments, which may be
-/// tracked twice, are left to the daemon after a change of their flow.
+/// Handles an IPv4 frame from the port's guest to its gateway. Only UDP segments and the packets of
+/// a changed port, which may be tracked twice, are left to the daemon after a change of their flow.
 int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
                      PacketState& state) {
   flow::Context& context = state.context;
@@ -369,8 +376,10 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
       (next_hop == nullptr || next_hop->mtu < state.interface.max_packet_size)) {
     return divert_to_daemon(buffer, state);
   }
-  if (!is_port_unchanged(port, state) ||
-      !rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {
+  if (!is_port_unchanged(port, state)) {
+    return handle_changed_port(state);
+  }
+  if (!rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {
     return drop_packet();
   }
   if (agent::is_repeatable_packet(context.key.protocol, state.length, context.key.remote_port,
@@ -493,8 +502,10 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
     return verdict == flow::Verdict::NoFlow ? kNoFlow
                                             : pass_to_daemon(SlowPathReason::FlowMismatch);
   }
-  if (!is_port_unchanged(*port, state) ||
-      !rewrite_packet<Direction::Inbound>(buffer, state, settings.max_segment_size) ||
+  if (!is_port_unchanged(*port, state)) {
+    return handle_changed_port(state);
+  }
+  if (!rewrite_packet<Direction::Inbound>(buffer, state, settings.max_segment_size) ||
       !decapsulate(buffer)) {
     return drop_packet();
   }

@@ -1,0 +1,13 @@
+# N183: a reload drops a packet that the program is translating
+
+**Found by** `test_reload_turns_the_fast_path_off_and_on_without_loss`, which lost one datagram on a loaded machine.
+
+**Cause.** A reload disables each VM's port for a moment. A program that saw the port change between its two checks dropped the packet. In a loop of reloads
+with the fast path off and on, 3 of 134 cycles lost a datagram, and two of those had one in `blocknat_fast_path_dropped_packets_total`. The third, on the
+programs of commit 4d552e7, had no counted drop and is not explained.
+
+**Fix.** The program leaves such a packet to the daemon, which checks the guest itself. None of 201 cycles then lost one.
+
+**Limit.** A DNS packet is still dropped, because the daemon would count the query or the answer a second time.
+
+**Test.** Only that test, which meets the race by chance. Nothing can stop a program between its checks.
