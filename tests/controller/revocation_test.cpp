@@ -118,6 +118,31 @@ TEST_F(RevocationTest, IsSuspendedWhileMostHostsAreSilent) {
   EXPECT_TRUE(has_alert("RevocationSuspended"));
 }
 
+TEST_F(RevocationTest, AgentsThatFailOneByOneAreNoMassSilence) {
+  forwarding_hosts = {1, 2};
+  for (std::size_t index = 0; index < 3; ++index) {
+    agents[index].is_connected = false;
+    run_for(2 * kHostTimeout);
+  }
+  EXPECT_EQ(get_leases().get_leased_count(), 6);
+  EXPECT_FALSE(has_alert("RevocationSuspended"));
+  forwarding_hosts.erase(1);
+  run_for(kHostTimeout + 500ms);
+  EXPECT_EQ(get_leases().get_leased_count(), 4);
+}
+
+TEST_F(RevocationTest, HostCountsAsAHolderAgainAfterItsAgentReturns) {
+  forwarding_hosts = {1};
+  agents[0].is_connected = false;
+  run_for(2 * kHostTimeout);
+  agents[0].is_connected = true;
+  run_for(kHostTimeout);
+  // Two of four holders are no mass silence, unlike two of three.
+  agents[1].is_connected = agents[2].is_connected = false;
+  run_for(2 * kHostTimeout);
+  EXPECT_EQ(get_leases().get_leased_count(), 4);
+}
+
 TEST_F(RevocationTest, HostsHaveAHostTimeoutToReturnAfterAMassSilence) {
   const auto set_connected = [&](std::initializer_list<std::size_t> indexes, bool is_connected) {
     for (const std::size_t index : indexes) {

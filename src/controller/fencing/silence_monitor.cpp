@@ -1,7 +1,6 @@
 #include "controller/fencing/silence_monitor.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace blocknat::controller {
@@ -67,6 +66,10 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
     observation_start_time_ = current_time + delay - host_timeout;
     member_uids_ = std::move(member_uids);
   }
+  std::erase_if(hosts_without_agent_, [&](HostId host_id) {
+    return get_agent_outage(host_id, current_time) < host_timeout ||
+           !has_leased_block(view_.get_state().get_leases(), host_id);
+  });
   std::vector<HostId> expired_hosts;
   std::size_t holder_count = 0;
   std::size_t silent_count = 0;
@@ -75,13 +78,16 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
     const HostId host_id(host.uid());
     if (has_leased_block(view_.get_state().get_leases(), host_id)) {
       const Duration silence = get_silence(host_id, current_time);
+      if (silence >= host_timeout) {
+        expired_hosts.push_back(host_id);
+      }
+      if (hosts_without_agent_.contains(host_id)) {
+        continue;
+      }
       ++holder_count;
       // Hosts that fell silent together expire at slightly different times.
       silent_count += silence >= host_timeout / 2 ? 1 : 0;
       overdue_count += silence >= std::max(host_timeout / 2, kMaxReportInterval) ? 1 : 0;
-      if (silence >= host_timeout) {
-        expired_hosts.push_back(host_id);
-      }
     }
   }
   alert_.reset();
@@ -102,11 +108,21 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
                                                  expired_hosts.size(), *suspension_reason)};
     expired_hosts.clear();
   }
-  std::erase_if(expired_hosts, [&](HostId host_id) {
+  return exclude_forwarding_hosts(expired_hosts, current_time);
+}
+
+std::vector<HostId> SilenceMonitor::exclude_forwarding_hosts(
+    const std::vector<HostId>& expired_hosts, MonotonicTime current_time) {
+  std::vector<HostId> host_ids;
+  for (const HostId host_id : expired_hosts) {
     const std::optional<MonotonicTime>& time = view_.hosts.get_record(host_id).kernel_report_time;
-    return time && current_time - *time < host_timeout;
-  });
-  return expired_hosts;
+    if (time && current_time - *time < view_.get_host_timeout()) {
+      hosts_without_agent_.insert(host_id);
+    } else {
+      host_ids.push_back(host_id);
+    }
+  }
+  return host_ids;
 }
 
 std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
@@ -120,11 +136,7 @@ std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
   std::vector<HostId> host_ids;
   for (const proto::Host& host : state.get_resources().get_hosts()) {
     const HostId host_id(host.uid());
-    const HostRecord& record = view_.hosts.get_record(host_id);
-    // Unlike get_silence, it does not restart when the leader stalls or changes.
-    const Duration agent_outage =
-        current_time -
-        std::max(record.report_time, record.border_report_time).value_or(start_time_);
+    const Duration agent_outage = get_agent_outage(host_id, current_time);
     // Without the agent, only a fence stops the traffic of a withdrawn VM.
     if (agent_outage >= host_timeout / 3 && agent_outage < kMaxAgentOutage &&
         has_leased_block(state.get_leases(), host_id) &&
@@ -133,6 +145,12 @@ std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
     }
   }
   return host_ids;
+}
+
+Duration SilenceMonitor::get_agent_outage(HostId host_id, MonotonicTime current_time) const {
+  const HostRecord& record = view_.hosts.get_record(host_id);
+  return current_time -
+         std::max(record.report_time, record.border_report_time).value_or(start_time_);
 }
 
 Duration SilenceMonitor::get_silence(HostId host_id, MonotonicTime current_time) const {

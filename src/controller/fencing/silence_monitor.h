@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "controller/nodes/cluster_view.h"
@@ -33,6 +34,11 @@ class SilenceMonitor {
   const std::optional<Alert>& get_alert() const { return alert_; }
 
  private:
+  /// Adds the hosts whose kernel programs answer to `hosts_without_agent_`, and returns the others.
+  std::vector<HostId> exclude_forwarding_hosts(const std::vector<HostId>& expired_hosts,
+                                               MonotonicTime current_time);
+  /// Unlike get_silence, it does not restart when the leader stalls or changes.
+  Duration get_agent_outage(HostId host_id, MonotonicTime current_time) const;
   Duration get_silence(HostId host_id, MonotonicTime current_time) const;
   /// Returns why the borders' reports cannot prove a host silent, or nothing if they can.
   std::optional<std::string> check_border_coverage(MonotonicTime current_time) const;
@@ -45,6 +51,9 @@ class SilenceMonitor {
   MonotonicTime recovery_end_time_ = MonotonicTime::min();
   MonotonicTime echo_time_ = MonotonicTime::min();
   std::vector<std::uint32_t> member_uids_;
+  /// The holders that only their kernel programs have kept from revocation. They do not count
+  /// toward a mass silence, to which unrelated failures would otherwise add up.
+  std::set<HostId> hosts_without_agent_;
   std::optional<Alert> alert_;
 };
 
