@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/resources/underlay.h"
+
 namespace blocknat {
 
 void inherit_border_membership(const Revision& replaced_revision,
@@ -12,7 +14,7 @@ void inherit_border_membership(const Revision& replaced_revision,
     return;
   }
   proto::ResourceSnapshot& resources = *backup.mutable_resources();
-  const auto& declared_borders = resources.borders();
+  auto& declared_borders = *resources.mutable_borders();
   std::uint32_t last_uid = resources.last_border_uid();
   for (const auto* members :
        {&replaced_membership.members(), &replaced_membership.previous_members()}) {
@@ -21,11 +23,13 @@ void inherit_border_membership(const Revision& replaced_revision,
     }
   }
   proto::BorderMembership& membership = *backup.mutable_border_membership() = replaced_membership;
-  for (auto* members : {membership.mutable_members(), membership.mutable_previous_members()}) {
+  // The present members go last, so that a declaration gets their endpoint.
+  for (auto* members : {membership.mutable_previous_members(), membership.mutable_members()}) {
     for (proto::Border& member : *members) {
       const auto declared =
           std::ranges::find(declared_borders, member.name(), &proto::Border::name);
       if (declared != declared_borders.end()) {
+        set_underlay(*declared, get_underlay(member));
         member = *declared;
         continue;
       }

@@ -41,6 +41,24 @@ TEST(RestoredMembershipTest, MatchesBordersByName) {
               testing::ElementsAre("a:1", "x:3 drained"));
 }
 
+TEST(RestoredMembershipTest, KeepsTheEndpointOfABorderThatMovedAfterTheBackup) {
+  proto::BorderMembership replaced = build_snapshot(9, {"a"}).border_membership();
+  *replaced.mutable_previous_members() = replaced.members();
+  replaced.mutable_previous_members(0)->set_underlay_address(6);
+  replaced.mutable_members(0)->set_underlay_address(7);
+  replaced.mutable_members(0)->set_underlay_port(8);
+  proto::Snapshot backup = build_snapshot(5, {"a"});
+
+  inherit_border_membership({.epoch = 1, .sequence = 9}, replaced, backup);
+
+  EXPECT_EQ(backup.border_membership().previous_members(0).underlay_address(), 6);
+  for (const proto::Border& border :
+       {backup.border_membership().members(0), backup.resources().borders(0)}) {
+    EXPECT_EQ(border.underlay_address(), 7);
+    EXPECT_EQ(border.underlay_port(), 8);
+  }
+}
+
 TEST(RestoredMembershipTest, IgnoresAnOlderOrEmptyState) {
   const proto::Snapshot backup = build_snapshot(5, {"a"});
   EXPECT_THAT(restore_members(build_snapshot(4, {"b"}), backup), testing::ElementsAre("a:1"));
