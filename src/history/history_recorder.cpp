@@ -104,8 +104,10 @@ void HistoryRecorder::flush_state(const ClusterState& state, WallTime wall_time,
   }
   flush_buffer();
   // Results arrive in order, so every earlier write has been handled before this one.
-  worker_.submit_job([] { return true; }, [this, callback = std::move(callback)](
-                                              bool) { callback(last_revision_.has_value()); });
+  // A history of a later epoch, such as another cluster's, does not record this state's entries.
+  worker_.submit_job([] { return true; },
+                     [this, epoch = state.get_revision().epoch, callback = std::move(callback)](
+                         bool) { callback(last_revision_ && last_revision_->epoch <= epoch); });
 }
 
 void HistoryRecorder::start_segment(const ClusterState& state, std::int64_t start_unix_ms) {

@@ -3,6 +3,9 @@
 #include <fmt/ranges.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <array>
+
 #include "api/client/api_client.h"
 #include "api/client/client_context.h"
 #include "base/default_ports.h"
@@ -42,6 +45,11 @@ bool is_present(const fs::path& path) {
   return ::access(path.c_str(), F_OK) == 0;
 }
 
+bool has_stored_state(const fs::path& data_directory) {
+  return std::ranges::any_of(std::array{"store", "history", "border.state", "agent.lock"},
+                             [&](const char* name) { return is_present(data_directory / name); });
+}
+
 Status bootstrap_store(const InstallLayout& layout) {
   BLOCKNAT_ASSIGN_OR_RETURN(
       directory, store::StoreDirectory::open(layout.get_data_directory(Role::Controller)));
@@ -63,12 +71,16 @@ Status check_new_cluster(const InstallLayout& layout, const std::string& name,
                         member_name);
     }
   }
-  for (const fs::path& path :
-       {layout.get_config_file(Role::Controller), layout.get_authority_directory(),
-        layout.get_context_file(), layout.get_data_directory(Role::Controller) / "store"}) {
+  for (const fs::path& path : {layout.get_config_file(Role::Controller),
+                               layout.get_authority_directory(), layout.get_context_file()}) {
     if (is_present(path)) {
       return make_error("{} exists: this machine already belongs to a cluster", path.native());
     }
+  }
+  if (const fs::path directory = layout.get_data_directory(Role::Controller);
+      has_stored_state(directory)) {
+    return make_error("{} exists and has data: this machine already belongs to a cluster",
+                      directory.native());
   }
   return {};
 }
@@ -83,13 +95,11 @@ Result<CertificateAuthority> create_authority(const InstallLayout& layout,
 /// A daemon's state does not name its cluster, and another cluster's log could replace this one's.
 Status check_no_stored_state(const InstallLayout& layout, Role role,
                              const fs::path& authority_path) {
-  for (const char* name : {"store", "border.state", "agent.lock"}) {
-    if (const fs::path directory = layout.get_data_directory(role); is_present(directory / name)) {
-      return make_error(
-          "{} may hold another cluster's data: delete its contents. If the data is this "
-          "cluster's, keep it and copy ca.crt from a current node to {}",
-          directory.native(), authority_path.native());
-    }
+  if (const fs::path directory = layout.get_data_directory(role); has_stored_state(directory)) {
+    return make_error(
+        "{} may hold another cluster's data: delete its contents. If the data is this "
+        "cluster's, keep it and copy ca.crt from a current node to {}",
+        directory.native(), authority_path.native());
   }
   return {};
 }

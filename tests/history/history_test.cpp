@@ -351,6 +351,13 @@ TEST_P(HistoryTest, ForcedEpochLeavesAGapFromTheLastEntryUntilItsFence) {
   EXPECT_THAT(look_up_port(800), IsEmpty());
 }
 
+TEST_P(HistoryTest, HistoryOfALaterEpochIsNotCurrent) {
+  ASSERT_TRUE(flush_recorder());
+  restart_recorder();
+  state = ClusterState();
+  EXPECT_FALSE(flush_recorder());
+}
+
 TEST_P(HistoryTest, FindsChangesByNameActorAndTime) {
   commit_manifest("delete: [{kind: vm, name: vm-0}]", 100);
 

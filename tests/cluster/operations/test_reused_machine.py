@@ -40,3 +40,19 @@ def test_join_refuses_data_of_an_unknown_cluster(deployed):
         if role == "controller":
             machine.start_daemon(role)
             deployed.wait_until_healthy()
+
+
+def test_lease_history_of_an_unknown_cluster_is_refused(tmp_path):
+    with contextlib.closing(InstalledCluster(BINARY_DIRECTORY, tmp_path)) as cluster:
+        admin, joiner = cluster.controllers[:2]
+        members = ",".join(f"controller-{index}={machine.address}" for index, machine in enumerate(cluster.controllers))
+        arguments = ["cluster", "init", "--name", "controller-0", "--member", members, *admin.layout]
+        for machine in (admin, joiner):
+            (machine.state_directory / "controller/history").mkdir(parents=True)
+
+        admin.run_cli(*arguments, expected_error=f"{admin.state_directory / 'controller'} exists and has data")
+        assert not admin.config_directory.exists()
+
+        shutil.rmtree(admin.state_directory)
+        token = admin.get_json(*arguments)["tokens"]["controller-1"]
+        joiner.join(token, expected_error="may hold another cluster")
