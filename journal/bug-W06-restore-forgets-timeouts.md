@@ -9,7 +9,7 @@ up to 228 of 3,000 answers for one VM reached another.
 plus `reuse_delay` that the address has had. That includes addresses that the backup lacks. Raising the quarantine instead
 would have refused TCP for as long as the longest `udp_timeout`.
 
-**Limit.** A new cluster, or a controller that has not loaded the change, has nothing to inherit. The operator must then
+**Limit.** A new cluster has nothing to inherit. Other controllers that lack the change get it from the borders (N162). The operator must then
 declare the timeouts again before the quarantine ends; the probation takes the longer value.
 
 **Cost.** UDP and ICMP wait for the replaced timeouts after a restore. The restored state grows by 0.5 KB per address.

@@ -6,6 +6,7 @@
 #include "state/member_addresses.h"
 #include "state/membership_digest.h"
 #include "state/resources/underlay.h"
+#include "state/restored_probations.h"
 
 namespace blocknat::border {
 namespace {
@@ -180,15 +181,19 @@ void BorderCore::reconcile(MonotonicTime current_time) {
   update_condition(current_time);
   update_witnesses(current_time);
   publish_view(current_time);
-  // Before the report, which lets a grant be used: peers without a controller need it first.
-  gossip_.send_messages(replica_,
-                        {.offers_disk = offers_disk(current_time),
-                         .is_caught_up = is_caught_up(),
-                         .is_forwarding = is_forwarding(),
-                         .has_controller = has_controller(current_time),
-                         .is_preferred = condition_ == BorderCondition::Healthy,
-                         .heard_border_count = count_heard_borders(current_time)},
-                        current_time, outputs_);
+  // Peers must not report the member as heard for another machine's gossip. Without a controller,
+  // the state that names the other address may be outdated.
+  if (!is_member_at_other_address() || !has_controller(current_time)) {
+    // Before the report, which lets a grant be used: peers without a controller need it first.
+    gossip_.send_messages(replica_,
+                          {.offers_disk = offers_disk(current_time),
+                           .is_caught_up = is_caught_up(),
+                           .is_forwarding = is_forwarding(),
+                           .has_controller = has_controller(current_time),
+                           .is_preferred = condition_ == BorderCondition::Healthy,
+                           .heard_border_count = count_heard_borders(current_time)},
+                          current_time, outputs_);
+  }
   if (current_time >= next_report_time_) {
     send_report(current_time);
   }
@@ -217,6 +222,11 @@ bool BorderCore::offers_disk(MonotonicTime current_time) const {
          current_time >= *first_input_time_ + kColdStartDelay;
 }
 
+bool BorderCore::is_member_at_other_address() const {
+  return config_.underlay_address != Ipv4Address() &&
+         has_member_at_other_address(get_state(), config_.name, config_.underlay_address);
+}
+
 void BorderCore::update_catch_up(MonotonicTime current_time) {
   const std::optional<Revision>& confirmed_head = controllers_.get_confirmed_head();
   if (confirmed_head && !replica_.get_revision().is_before(*confirmed_head)) {
@@ -224,8 +234,7 @@ void BorderCore::update_catch_up(MonotonicTime current_time) {
   }
   // The member's own machine may forward, so no fence may count this one for it (S7). A deleted
   // border may still be running when its name is declared again.
-  if (config_.underlay_address != Ipv4Address() &&
-      has_member_at_other_address(get_state(), config_.name, config_.underlay_address)) {
+  if (is_member_at_other_address()) {
     catch_up_source_ = CatchUpSource::None;
     has_started_ = false;
     return;
@@ -435,7 +444,9 @@ void BorderCore::send_report(MonotonicTime current_time) {
   *report.mutable_agent_revision() = to_proto(agent_revision_);
   if (!has_controller(current_time)) {
     *report.mutable_border_membership() = get_state().get_border_membership();
+    *report.mutable_probation_durations() = collect_probation_durations(get_state().get_leases());
   }
+  report.set_underlay_address(config_.underlay_address.get_value());
   report.set_has_full_state(get_state().has_full_scope());
   report.set_lease_digest(installer_.get_digest());
   report.set_caught_up(is_caught_up());

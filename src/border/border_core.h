@@ -84,6 +84,8 @@ class BorderCore {
   /// Returns whether this border's disk counts toward a cold start. The hosts first have
   /// kColdStartDelay to show it a newer revision, which then also stops its peers.
   bool offers_disk(MonotonicTime current_time) const;
+  /// Returns whether another machine is the member with this border's name.
+  bool is_member_at_other_address() const;
   void update_catch_up(MonotonicTime current_time);
   void update_permit(MonotonicTime current_time);
   void update_witnesses(MonotonicTime current_time);

@@ -92,6 +92,7 @@ class ControllerCore : public ControlPlane {
   void advance_time(MonotonicTime current_time);
   void record_input(MonotonicTime current_time);
   void record_heartbeat(HostId host_id, const proto::AgentReport& report);
+  void log_address_mismatch(const std::string& border_name, const proto::BorderReport& report);
   void route_host_request(proto::HostRequest request);
   void append_pushed_entries(proto::PeerMessage& message);
   void submit_command(proto::Command command, CommandCallback callback,
@@ -122,6 +123,8 @@ class ControllerCore : public ControlPlane {
   store::StoreStatus store_status_;
   /// From the border with `store_status_.snapshot_boot_id`. May be null.
   std::shared_ptr<const store::RestoredLog> border_snapshot_;
+  /// By border name, the last process that log_address_mismatch has reported.
+  std::map<std::string, std::uint64_t> mismatched_boot_ids_;
 
   LogReplica log_;
   LogLoader loader_;

@@ -4,6 +4,7 @@
 #include "controller/leader/host_requests.h"
 #include "controller/log/hash_chain.h"
 #include "protocol/statistics.h"
+#include "state/member_addresses.h"
 
 namespace blocknat::controller {
 namespace {
@@ -96,10 +97,33 @@ void ControllerCore::route_host_request(proto::HostRequest request) {
   }
 }
 
+void ControllerCore::log_address_mismatch(const std::string& border_name,
+                                          const proto::BorderReport& report) {
+  const proto::Border* border =
+      log_.get_head_state().get_resources().get_borders().find_by_name(border_name);
+  if (border != nullptr && report.underlay_address() != 0 &&
+      report.underlay_address() != border->underlay_address() &&
+      std::exchange(mismatched_boot_ids_[border_name], report.boot_id()) != report.boot_id()) {
+    output_.log_event(fmt::format("border {} runs at {}, but is declared with the underlay {}",
+                                  border_name, to_string(Ipv4Address(report.underlay_address())),
+                                  to_string(Ipv4Address(border->underlay_address()))));
+  }
+}
+
 void ControllerCore::handle_border_report(SessionId session_id, const std::string& border_name,
                                           const proto::BorderReport& report,
                                           MonotonicTime current_time) {
   record_input(current_time);
+  log_address_mismatch(border_name, report);
+  // That process is not the member, which would otherwise be neither drained nor silent. It still
+  // follows the log, to learn when the member has left.
+  const ClusterState& state = log_.get_head_state();
+  if (report.underlay_address() != 0 && !report.caught_up() &&
+      !state.get_revision().is_before(from_proto(report.applied_revision())) &&
+      has_member_at_other_address(state, border_name, Ipv4Address(report.underlay_address()))) {
+    border_publisher_.handle_report(session_id, report, current_time);
+    return;
+  }
   if (borders_.record_report(session_id, border_name, report, current_time) == nullptr) {
     return;
   }

@@ -89,7 +89,8 @@ std::vector<BorderStatus> ControllerCore::get_border_statuses() const {
                         .promised_epoch = border.report.promised_epoch(),
                         .lag = get_border_lag(log_, border, current_time_),
                         .health = border.report.health(),
-                        .membership = border.report.border_membership()});
+                        .membership = border.report.border_membership(),
+                        .probation_durations = border.report.probation_durations()});
   }
   return statuses;
 }

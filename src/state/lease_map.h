@@ -112,6 +112,7 @@ class LeaseMap {
   Duration get_probation_duration(Ipv4Address address) const {
     return probations_.get_duration(address);
   }
+  const ProbationSet& get_probations() const { return probations_; }
   bool has_probations() const { return !probations_.is_empty(); }
   /// True once history was lost, or the marks of a removed address were discarded.
   bool do_new_addresses_need_probation() const { return probations_.includes_new_addresses(); }

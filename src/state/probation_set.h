@@ -29,6 +29,13 @@ class ProbationSet {
   bool contains_any_port(Endpoint first_endpoint, std::uint32_t port_count) const;
   /// Returns the longest `duration` with which ports of `address` were inserted, or zero.
   Duration get_duration(Ipv4Address address) const;
+  /// Calls `visit(address, duration)` for each address that has ports in the set.
+  void visit_durations(const auto& visit) const {
+    for (const auto& [address, entry] : entries_) {
+      visit(address, entry.duration);
+    }
+  }
+  std::optional<Duration> get_new_address_duration() const { return new_address_duration_; }
   void insert_ports(Endpoint first_endpoint, std::uint32_t port_count, Duration duration);
   void insert_address(Ipv4Address address, Duration duration);
   void extend_duration(Ipv4Address address, Duration duration);

@@ -4,24 +4,42 @@
 
 namespace blocknat {
 
-Status inherit_probations(const LeaseMap& replaced_leases, proto::Snapshot& backup) {
-  proto::Snapshot replaced;
-  replaced_leases.export_snapshot(replaced, /*includes_owners=*/false,
-                                  /*includes_release_order=*/false);
-  std::map<Ipv4Address, Duration> durations;
-  for (const proto::ProbationSnapshot& probation : replaced.probations()) {
-    durations[Ipv4Address(probation.address())] = probation.duration_ms() * 1ms;
+proto::ProbationDurations collect_probation_durations(const LeaseMap& leases) {
+  proto::ProbationDurations durations;
+  std::map<Duration, proto::ProbationGroup*> groups;
+  const auto add_address = [&](Ipv4Address address, Duration duration) {
+    proto::ProbationGroup*& group = groups[duration];
+    if (group == nullptr) {
+      group = durations.add_groups();
+      group->set_duration_ms(to_milliseconds(duration));
+    }
+    group->add_addresses(address.get_value());
+  };
+  for (const auto& [address, blocks] : leases.get_addresses()) {
+    add_address(address, blocks.quarantine);
   }
-  for (const auto& [address, blocks] : replaced_leases.get_addresses()) {
-    durations[address] = std::max(durations[address], blocks.quarantine);
+  leases.get_probations().visit_durations(add_address);
+  if (const auto duration = leases.get_probations().get_new_address_duration()) {
+    durations.set_new_address_duration_ms(to_milliseconds(*duration));
   }
+  return durations;
+}
+
+Status inherit_probations(const proto::ProbationDurations& replaced_durations,
+                          proto::Snapshot& backup) {
+  // A snapshot stores a duration in 32 bits.
+  const auto to_duration = [](std::uint64_t duration_ms) {
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(duration_ms, UINT32_MAX)) * 1ms;
+  };
   ProbationSet probations;
   BLOCKNAT_RETURN_IF_ERROR(probations.import_snapshot(backup));
-  for (const auto& [address, duration] : durations) {
-    probations.insert_address(address, duration);
+  for (const proto::ProbationGroup& group : replaced_durations.groups()) {
+    for (const std::uint32_t address : group.addresses()) {
+      probations.insert_address(Ipv4Address(address), to_duration(group.duration_ms()));
+    }
   }
-  if (replaced.has_new_address_probation_ms()) {
-    probations.include_new_addresses(replaced.new_address_probation_ms() * 1ms);
+  if (replaced_durations.has_new_address_duration_ms()) {
+    probations.include_new_addresses(to_duration(replaced_durations.new_address_duration_ms()));
   }
   backup.clear_probations();
   probations.export_snapshot(backup);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "api/administration/backup_file.h"
+#include "state/restored_probations.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::api {
@@ -21,6 +22,13 @@ class RestoreRouteTest : public testing::Test, store::StoreService {
     request.peer = PeerIdentity{.role = Role::Admin, .name = "client"};
     router.dispatch_request(request, [](const HttpResponse& /*response*/) {});
     return restored_log_.value().contents.border_names.size();
+  }
+
+  Duration get_restored_probation(Ipv4Address address) const {
+    return ClusterState::decode_snapshot(restored_log_.value().checkpoint, StateScope::Full)
+        .value()
+        .get_leases()
+        .get_probation_duration(address);
   }
 
   TestRegion small_region;
@@ -58,6 +66,23 @@ TEST_F(RestoreRouteTest, KeepsTheBorderMembersOfABorderThatIsAheadOfTheControlle
   controller.handle_border_report(1, small_region.borders[0].name, report, MonotonicTime{2h});
 
   EXPECT_EQ(count_restored_members(controller), 5);
+}
+
+TEST_F(RestoreRouteTest, KeepsTheTimeoutsThatOnlyABorderKnowsForTheirAddresses) {
+  large_region.manifest.mutable_gateways(0)->set_udp_timeout_ms(3'600'000);
+  ASSERT_TRUE(large_region.apply_request(large_region.manifest).has_value());
+  large_region.run_for(1s);
+  proto::BorderReport report = small_region.borders[0].report;
+  report.set_report_sequence(report.report_sequence() + 1);
+  *report.mutable_probation_durations() =
+      collect_probation_durations(large_region.borders[0].follower.get_state().get_leases());
+  controller::ControllerCore& controller = small_region.get_leader();
+  controller.handle_border_report(1, small_region.borders[0].name, report, MonotonicTime{2h});
+
+  ASSERT_EQ(count_restored_members(controller), 3);
+
+  EXPECT_EQ(get_restored_probation(controller::kShopAddress), 1h + controller::kReuseDelay);
+  EXPECT_EQ(get_restored_probation(controller::kBankAddress), controller::kQuarantine);
 }
 
 }  // namespace

@@ -74,6 +74,7 @@ TEST(BorderReportTest, ReportsTheMembershipWhileNoControllerHasItsRevision) {
   tier.is_controller_up = false;
   tier.run_for(1s);
   EXPECT_EQ(tier.borders[0].last_report.border_membership().members_size(), 3);
+  EXPECT_GT(tier.borders[0].last_report.probation_durations().groups_size(), 0);
 }
 
 TEST(BorderFragmentTest, BordersThatAreAllDrainedAgreeOnWhoReassembles) {

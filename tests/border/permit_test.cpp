@@ -128,6 +128,19 @@ TEST_F(PermitTest, MachineWithAMembersNameAndAnotherAddressNeverCatchesUp) {
   EXPECT_FALSE(get_core(1).is_forwarding());
 }
 
+TEST_F(PermitTest, PeersDoNotHearAMachineWhoseNameIsAMemberAtAnotherAddress) {
+  is_controller_up = true;
+  borders[2].underlay_address = get_border_underlay(7).address;
+  restart_border(2);
+  run_for(3s);
+
+  EXPECT_EQ(Ipv4Address(borders[2].last_report.underlay_address()), borders[2].underlay_address);
+  for (int step = 0; step < 1000 && !borders[0].last_report.has_liveness(); ++step) {
+    run_for(1ms);
+  }
+  EXPECT_EQ(borders[0].last_report.liveness().heard_border_ids_size(), 1);
+}
+
 TEST_F(PermitTest, RunningMachineLosesItsCatchUpWhileItsNameIsAMemberAtAnotherAddress) {
   is_controller_up = true;
   log.set_members(2);

@@ -27,7 +27,7 @@ TEST(RestoredProbationsTest, EveryAddressKeepsTheTimeoutsOfTheReplacedState) {
   ASSERT_TRUE(leases.change_block_state(key, BlockState::Free, 3h));
   ASSERT_TRUE(leases.assign_address(kRemovedAddress, GatewayId(), 0));
 
-  ASSERT_TRUE(inherit_probations(leases, backup));
+  ASSERT_TRUE(inherit_probations(collect_probation_durations(leases), backup));
 
   const LeaseMap restored = LeaseMap::import_snapshot(backup).value();
   EXPECT_EQ(restored.get_probation_duration(kCommonAddress), 1h);

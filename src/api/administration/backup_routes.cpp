@@ -47,11 +47,14 @@ void restore_backup(const controller::ControlPlane& control_plane, store::StoreS
   const Backup backup = require_valid("body", decode_backup(request.body));
   proto::Snapshot snapshot;
   BLOCKNAT_CHECK(snapshot.ParseFromString(backup.snapshot));
-  BLOCKNAT_CHECK(inherit_probations(control_plane.get_state().get_leases(), snapshot).has_value());
+  BLOCKNAT_CHECK(inherit_probations(
+                     collect_probation_durations(control_plane.get_state().get_leases()), snapshot)
+                     .has_value());
   // After a restart without a quorum, only the borders know the replaced state.
   Revision replaced_revision = control_plane.get_state().get_revision();
   proto::BorderMembership membership = control_plane.get_state().get_border_membership();
   for (const controller::BorderStatus& border : control_plane.get_border_statuses()) {
+    BLOCKNAT_CHECK(inherit_probations(border.probation_durations, snapshot).has_value());
     if (!border.membership.members().empty() &&
         replaced_revision.is_before(border.applied_revision)) {
       replaced_revision = border.applied_revision;

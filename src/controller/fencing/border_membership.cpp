@@ -23,11 +23,12 @@ bool supports_enabled_features(const ClusterState& state, const BorderRecord& bo
   });
 }
 
-/// A member that is not running, or cannot apply the log, would block every fence.
+/// A member that is not running at its address, or cannot apply the log, would block every fence.
 bool can_add_border(const ClusterView& view, const proto::Border& border,
                     MonotonicTime current_time) {
   const BorderRecord* record = view.borders.find_heard_record(border.name(), current_time);
-  return record != nullptr && supports_enabled_features(view.get_state(), *record);
+  return record != nullptr && !record->runs_at_other_address(border) &&
+         supports_enabled_features(view.get_state(), *record);
 }
 
 void add_member(const proto::Border& border, proto::BorderMembership& membership) {

@@ -94,7 +94,9 @@ std::vector<const proto::Border*> FenceBarrier::collect_first_round(MonotonicTim
   rounds_->boot_ids.clear();
   for (const proto::Border& member : get_participants()) {
     const BorderRecord* border = view_.borders.find_heard_record(member.name(), current_time);
+    // Established witnesses would bind a wrong address. A membership change may be its correction.
     if (border != nullptr && border->report.caught_up() &&
+        (view_.is_membership_changing() || !border->runs_at_other_address(member)) &&
         view_.log.get_shared_sequence(from_proto(border->report.durable_revision())) >=
             rounds_->target_sequence) {
       rounds_->boot_ids[member.name()] = border->report.boot_id();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/control.pb.h"
 #include "state/cluster_state.h"
 
 namespace blocknat::controller {
@@ -50,6 +51,7 @@ struct BorderStatus {
   std::string health;
   /// See BorderReport.border_membership.
   proto::BorderMembership membership;
+  proto::ProbationDurations probation_durations;
 };
 
 /// Block counts of one gateway, over its addresses that are neither draining nor withdrawn.

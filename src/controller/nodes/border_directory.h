@@ -31,6 +31,9 @@ struct BorderRecord {
   bool is_heard(MonotonicTime current_time) const {
     return current_time - report_time < kBorderSilenceTimeout;
   }
+  bool runs_at_other_address(const proto::Border& border) const {
+    return report.underlay_address() != 0 && report.underlay_address() != border.underlay_address();
+  }
   bool has_recent_liveness(MonotonicTime current_time) const {
     return liveness_time && current_time - *liveness_time < kBorderSilenceTimeout;
   }

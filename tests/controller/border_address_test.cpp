@@ -1,0 +1,87 @@
+// Borders whose process runs at another address than the declared one.
+
+#include <gtest/gtest.h>
+
+#include "state/permit_rules.h"
+#include "tests/controller/test_region.h"
+
+namespace blocknat::controller {
+namespace {
+
+constexpr std::uint32_t kProcessAddress = Ipv4Address(192, 168, 9, 9).get_value();
+
+class BorderAddressTest : public testing::Test, protected TestRegion {
+ protected:
+  void SetUp() override {
+    manifest.set_prune(true);
+    border_heard_hosts = {1, 2, 3, 4};
+    run_for(2s);
+    ASSERT_TRUE(has_established_witnesses());
+  }
+
+  bool has_established_witnesses() {
+    return is_established(get_leader().get_state().get_witness_marker());
+  }
+  bool is_member() { return get_leader().get_state().find_member_border(border.name) != nullptr; }
+  void delete_border() {
+    manifest.mutable_borders()->RemoveLast();
+    ASSERT_TRUE(apply_request(manifest).has_value());
+    run_for(3s);
+  }
+  bool declare_process_address() {
+    if (manifest.borders_size() == 2) {
+      *manifest.add_borders() = declaration;
+    }
+    manifest.mutable_borders(2)->set_underlay_address(kProcessAddress);
+    return apply_request(manifest).has_value();
+  }
+
+  TestBorder& border = borders.back();
+  const proto::Border declaration = manifest.borders(2);
+};
+
+TEST_F(BorderAddressTest, BorderIsAdmittedOnlyOnceItsDeclarationIsCorrected) {
+  border.report.set_drained(true);
+  delete_border();
+  ASSERT_FALSE(is_member());
+  border.report.set_drained(false);
+  border.report.set_underlay_address(kProcessAddress);
+  run_for(1s);
+  *manifest.add_borders() = declaration;
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  run_for(3s);
+  EXPECT_FALSE(is_member());
+
+  EXPECT_TRUE(declare_process_address());
+  EXPECT_TRUE(run_until([&] { return is_member(); }, 5s));
+}
+
+TEST_F(BorderAddressTest, DeletedMemberLeavesWhileAProcessAtAnotherAddressHasItsName) {
+  border.report.set_underlay_address(kProcessAddress);
+  border.receives_updates = false;
+  border.report.set_caught_up(false);
+  border.report.set_drained(false);
+  ASSERT_FALSE(declare_process_address());
+
+  delete_border();
+
+  EXPECT_FALSE(is_member());
+  EXPECT_TRUE(confirm_down({border.name}).has_value());
+  run_for(3s);
+  border.receives_updates = true;
+  EXPECT_TRUE(declare_process_address());
+  EXPECT_TRUE(run_until([&] { return is_member(); }, 5s));
+}
+
+TEST_F(BorderAddressTest, WrongAddressDoesNotBindAfterAForcedColdStart) {
+  border.report.set_underlay_address(kProcessAddress);
+  log.epoch = log.forced_epoch = 9;
+  run_for(10s);
+  EXPECT_FALSE(has_established_witnesses());
+
+  EXPECT_TRUE(declare_process_address());
+  EXPECT_TRUE(run_until([&] { return has_established_witnesses(); }, 10s));
+}
+
+}  // namespace
+}  // namespace blocknat::controller
