@@ -122,11 +122,13 @@ void RecoveryCore::handle_member_failure(MonotonicTime current_time) {
   reconcile(current_time);
 }
 
-bool RecoveryCore::request_override(std::int64_t current_unix_ms, MonotonicTime current_time) {
+bool RecoveryCore::request_override(std::int64_t current_unix_ms, MonotonicTime current_time,
+                                    std::uint64_t restored_epoch) {
   // An epoch counter advances by less than one a second, so this exceeds any that a lost disk held.
   const std::uint64_t clock_epoch = current_unix_ms / 1000 * kEpochStride;
-  if (!promise_epoch(draw_next_epoch(std::max(config_.promised_epoch, clock_epoch), random_),
-                     current_time)) {
+  if (!promise_epoch(
+          draw_next_epoch(std::max({config_.promised_epoch, clock_epoch, restored_epoch}), random_),
+          current_time)) {
     return false;
   }
   requests_override_ = true;
@@ -176,6 +178,15 @@ bool RecoveryCore::has_majority_promise() const {
   return 1 + peers_.count_peers([this](const RecoveryStatus& status) {
     return status.promised_epoch() == config_.promised_epoch;
   }) >= get_majority();
+}
+
+bool RecoveryCore::lacks_logs(bool ignores_stopping) const {
+  const auto is_stopped = [=](RecoveryStatus::Phase phase) {
+    return phase == RecoveryStatus::STOPPED ||
+           (ignores_stopping && phase == RecoveryStatus::STOPPING);
+  };
+  return is_stopped(phase_) && count_logs() == 0 &&
+         peers_.count_peers([&](const auto& status) { return !is_stopped(status.phase()); }) == 0;
 }
 
 bool RecoveryCore::is_peer_joining(const std::string& peer_name) const {

@@ -72,7 +72,9 @@ class RecoveryCore {
   void handle_member_failure(MonotonicTime current_time);
   /// Overrides S3 for an operator: every reachable member stops, and the freshest log continues in
   /// a forced epoch. Calls stop_member, unless the promise cannot be saved, and then returns false.
-  bool request_override(std::int64_t current_unix_ms, MonotonicTime current_time);
+  /// The new epoch exceeds `restored_epoch`, that of a log which is to replace the local one.
+  bool request_override(std::int64_t current_unix_ms, MonotonicTime current_time,
+                        std::uint64_t restored_epoch = 0);
   /// Withdraws the request, which also ends once an epoch has a quorum, or after a timeout.
   void cancel_override() { requests_override_ = false; }
   void handle_timeout(MonotonicTime current_time);
@@ -88,6 +90,9 @@ class RecoveryCore {
   bool reaches_majority() const { return count_reachable_controllers() >= get_majority(); }
   /// Whether a majority of the controllers reports the promised epoch.
   bool has_majority_promise() const;
+  /// Whether every reachable controller has stopped its member, and none has a log to offer. With
+  /// `ignores_stopping`, a controller that has yet to read its disk counts as one without a log.
+  bool lacks_logs(bool ignores_stopping) const;
   bool requests_override() const { return requests_override_; }
   bool is_peer_joining(const std::string& peer_name) const;
   /// The arguments describe the running member, and are ignored unless it is a voter.

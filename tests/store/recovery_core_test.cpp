@@ -394,6 +394,12 @@ TEST_F(RecoveryCoreTest, OverrideEndsOnceAnotherControllerHasServedIt) {
   EXPECT_FALSE(sent_status.requests_override());
 }
 
+TEST_F(RecoveryCoreTest, OverrideExceedsTheEpochOfTheRestoredLog) {
+  constexpr std::uint64_t kRestoredEpoch = 90'000 * kEpochStride;
+  ASSERT_TRUE(core.request_override(1'000'000, time, kRestoredEpoch));
+  EXPECT_GT(core.get_promised_epoch(), kRestoredEpoch);
+}
+
 TEST_F(RecoveryCoreTest, OverrideWaitsForAMajorityAndExpires) {
   ASSERT_TRUE(core.request_override(1'000'000, time));
   core.handle_member_stopped(LogPosition{kEpoch, 1, kOwnIndex}, time);

@@ -10,6 +10,7 @@
 #include "io/daemon/metrics.h"
 #include "io/entropy.h"
 #include "io/transport/link_fault_relay.h"
+#include "store/border_state_request.h"
 #include "store/etcd/client/etcd_log_store.h"
 #include "store/etcd/client/log_keys.h"
 #include "store/etcd/client/log_transactions.h"
@@ -46,6 +47,12 @@ std::optional<LogPosition> read_log_position(const StoreDirectory& directory) {
 
 struct Override {
   std::optional<RestoredLog> restored_log;
+  std::function<void(const Status&)> on_saved;
+};
+
+/// A forced cold start without any log. It continues as a restore of a border's state.
+struct BorderOverride {
+  BorderStateRequest request;
   std::function<void(const Status&)> on_saved;
 };
 
@@ -131,25 +138,15 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
 
   void force_cold_start(std::optional<RestoredLog> restored_log,
                         std::function<void(const Status&)> on_saved) override {
-    if (override_) {
+    if (override_ || border_override_) {
       on_saved(make_error("another restore or forced cold start is in progress"));
       return;
     }
-    // An isolated controller would later overrule a majority that is still running.
-    if (!core_.reaches_majority()) {
-      on_saved(make_error("{} hears no majority of the controllers; start or replace the others",
-                          options_.name));
-      return;
+    if (!restored_log && core_.reaches_majority() && core_.lacks_logs(/*ignores_stopping=*/true)) {
+      border_override_.emplace(BorderStateRequest(get_monotonic_time()), std::move(on_saved));
+    } else {
+      start_override(std::move(restored_log), std::move(on_saved));
     }
-    if (const auto previous = std::exchange(unconfirmed_override_, nullptr)) {
-      previous->on_saved(make_error("another restore or forced cold start has replaced this one"));
-    }
-    seeded_epoch_ = 0;
-    override_ = std::make_shared<Override>(std::move(restored_log), std::move(on_saved));
-    if (!core_.request_override(get_unix_milliseconds(), get_monotonic_time())) {
-      std::exchange(override_, nullptr)->on_saved(make_error("the new epoch could not be saved"));
-    }
-    publish_state();
   }
 
   void collect_metrics(MetricsWriter& writer) const override {
@@ -167,6 +164,26 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
   }
 
  private:
+  void start_override(std::optional<RestoredLog> restored_log,
+                      std::function<void(const Status&)> on_saved) {
+    // An isolated controller would later overrule a majority that is still running.
+    if (!core_.reaches_majority()) {
+      on_saved(make_error("{} hears no majority of the controllers; start or replace the others",
+                          options_.name));
+      return;
+    }
+    if (const auto previous = std::exchange(unconfirmed_override_, nullptr)) {
+      previous->on_saved(make_error("another restore or forced cold start has replaced this one"));
+    }
+    seeded_epoch_ = 0;
+    const std::uint64_t restored_epoch = restored_log ? restored_log->contents.head.epoch : 0;
+    override_ = std::make_shared<Override>(std::move(restored_log), std::move(on_saved));
+    if (!core_.request_override(get_unix_milliseconds(), get_monotonic_time(), restored_epoch)) {
+      std::exchange(override_, nullptr)->on_saved(make_error("the new epoch could not be saved"));
+    }
+    publish_state();
+  }
+
   void broadcast_status(const RecoveryStatus& status) override {
     RecoveryStatus extended_status = status;
     extended_status.set_corrupt_copy_count(corrupt_copy_count_);
@@ -343,8 +360,29 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     });
   }
 
+  void continue_border_override(std::span<const BorderWitness> witnesses) {
+    if (!border_override_) {
+      return;
+    }
+    const auto state = border_override_->request.poll_state(witnesses, get_monotonic_time());
+    if (core_.lacks_logs(/*ignores_stopping=*/true) && state && *state == nullptr) {
+      return;
+    }
+    auto on_saved = std::move(border_override_->on_saved);
+    border_override_.reset();
+    if (!core_.lacks_logs(/*ignores_stopping=*/false)) {
+      start_override(std::nullopt, std::move(on_saved));
+    } else if (state) {
+      start_override(**state, std::move(on_saved));
+    } else {
+      on_saved(tl::make_unexpected(state.error()));
+    }
+  }
+
   void handle_timeout() {
-    core_.handle_border_witnesses(get_border_witnesses_(), get_monotonic_time());
+    const std::vector<BorderWitness> witnesses = get_border_witnesses_();
+    core_.handle_border_witnesses(witnesses, get_monotonic_time());
+    continue_border_override(witnesses);
     timer_.set_deadline(core_.get_phase() == RecoveryStatus::SEEDING
                             ? get_monotonic_time() + kSeedingPollInterval
                             : core_.get_next_deadline());
@@ -401,6 +439,9 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     StoreStatus status =
         core_.get_store_status(is_member_partitioned() ? LogHead{} : member_head_,
                                leader_id != 0 && leader_id == member_status_.header().member_id());
+    if (border_override_) {
+      border_override_->request.add_snapshot_request(status);
+    }
     if (status.wait_reason != status_.wait_reason && !status.wait_reason.empty()) {
       spdlog::info("store: {}", status.wait_reason);
     }
@@ -425,6 +466,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
   std::map<std::string, std::shared_ptr<EtcdConnection>> connections_;
   EtcdLogStore log_store_;
 
+  std::optional<BorderOverride> border_override_;
   /// Set until the member has stopped and any restored log is durable.
   std::shared_ptr<const Override> override_;
   /// The epoch of `override_` while it waits for a majority's promises, or 0.

@@ -36,8 +36,9 @@ class StoreService {
   /// Returns whether this controller's log is still the empty one of a new cluster.
   virtual bool is_founding() const = 0;
   /// Overrides S3: the reachable controllers continue in a forced epoch, from `restored_log` if it
-  /// is set, and otherwise from the freshest of their logs. `on_saved` succeeds once a majority
-  /// of the controllers votes with that log. It may fail before this function returns.
+  /// is set, and otherwise from the freshest of their logs, or without any, from a border's state.
+  /// `on_saved` succeeds once a majority of the controllers votes with that log. It may fail before
+  /// this function returns.
   virtual void force_cold_start(std::optional<RestoredLog> restored_log,
                                 std::function<void(const Status&)> on_saved) = 0;
   virtual void collect_metrics(MetricsWriter& writer) const = 0;

@@ -71,6 +71,23 @@ def test_forced_cold_start_recovers_the_commit_beside_two_empty_disks(cluster):
     wait_until(lambda: has_confirmed_host(cluster), timeout=40, description="the confirmed host")
 
 
+def test_forced_cold_start_continues_from_a_border_when_every_disk_is_empty(cluster):
+    declare_host(cluster)
+    vm_names = list_vm_names(cluster)
+    status = json.loads(wait_until(lambda: cluster.run_cli("status", "-o", "json", check=False).stdout, timeout=60))
+    sequence = max(member["committed_sequence"] for member in status["controllers"]["members"])
+    wait_until(lambda: all(get_durable_sequence(cluster, name) >= sequence for name in BORDERS), timeout=40)
+    cluster.run_cli("dev", "kill", *CONTROLLERS)
+    cluster.run_cli("dev", "start", *CONTROLLERS, "--disk", "empty")
+
+    # The request fails until the controllers hear each other and a border.
+    wait_until(lambda: cluster.run_cli("controller", "force-cold-start", "--yes", check=False).returncode == 0,
+               timeout=60, description="the forced cold start")
+
+    wait_until(lambda: has_confirmed_host(cluster), timeout=60, description="the confirmed host")
+    assert list_vm_names(cluster) == vm_names != []
+
+
 def test_cold_start_recovers_a_commit_from_the_snapshots_of_the_borders(cluster):
     commit_on_two_controllers(cluster)
     vm_names = list_vm_names(cluster)
