@@ -1,9 +1,29 @@
 #include "apps/controller/administration.h"
 
+#include <spdlog/spdlog.h>
+
 #include "api/administration/backup_routes.h"
 #include "base/default_ports.h"
+#include "io/clock.h"
+#include "pki/local_renewal.h"
 
 namespace blocknat::controller {
+
+Status renew_expired_certificates(const TlsContext& tls, const ControllerDaemonOptions& options) {
+  const PeerIdentity identity = tls.get_identity();
+  const auto member = options.store.controllers.find(identity.name);
+  if (options.authority_directory.empty() || identity.role != Role::Controller ||
+      member == options.store.controllers.end() ||
+      identity.expiry_unix_ms > get_unix_milliseconds()) {
+    return {};
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(store_tls, TlsContext::load(options.store.credentials_directory));
+  BLOCKNAT_ASSIGN_OR_RETURN(authorities, AuthorityStore::load(options.authority_directory));
+  BLOCKNAT_RETURN_IF_ERROR(renew_controller_certificates(
+      {tls, store_tls}, authorities, member->second, options.certificate_validity));
+  spdlog::info("renewed the expired certificates of controller {}", identity.name);
+  return {};
+}
 
 Result<Administration> start_administration(EventLoop& loop, const TlsContext& tls,
                                             const ControllerDaemonOptions& options,
@@ -21,9 +41,9 @@ Result<Administration> start_administration(EventLoop& loop, const TlsContext& t
       updater, CredentialUpdater::start(loop, credentials, endpoints, daemon.get_address()));
   // The updater saves these records, and the other nodes read them at their next poll.
   credentials.apply_identities(tls.get_registry()->list_address_reuses(controllers));
-  Administration services{
-      .credential_updater = std::move(updater),
-      .client_inventory = std::make_unique<api::ClientInventory>(loop, router, tls, controllers)};
+  Administration services{.credential_updater = std::move(updater),
+                          .client_inventory = std::make_unique<api::ClientInventory>(
+                              loop, router, credentials, controllers)};
   api::ClientInventory* inventory = services.client_inventory.get();
   if (!options.authority_directory.empty()) {
     BLOCKNAT_ASSIGN_OR_RETURN(authorities, AuthorityStore::load(options.authority_directory));

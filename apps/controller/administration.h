@@ -21,6 +21,9 @@ struct Administration {
   std::unique_ptr<api::RevocationGate> revocation_gate;
 };
 
+/// Renews this controller's certificate files if they have expired and it has the CAs' keys.
+Status renew_expired_certificates(const TlsContext& tls, const ControllerDaemonOptions& options);
+
 Result<Administration> start_administration(EventLoop& loop, const TlsContext& tls,
                                             const ControllerDaemonOptions& options,
                                             ControllerDaemon& daemon, api::Router& router);

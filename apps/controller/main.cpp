@@ -15,7 +15,11 @@ namespace {
 
 Status run_controller(const ControllerDaemonOptions& options) {
   const MonotonicTime start_time = get_monotonic_time();
-  BLOCKNAT_ASSIGN_OR_RETURN(tls, initialize_daemon(options.daemon));
+  BLOCKNAT_ASSIGN_OR_RETURN(initial_tls, initialize_daemon(options.daemon));
+  if (const Status status = renew_expired_certificates(initial_tls, options); !status) {
+    spdlog::warn("the expired certificates were not renewed: {}", status.error().message);
+  }
+  BLOCKNAT_ASSIGN_OR_RETURN(tls, TlsContext::load(options.daemon.credentials_directory));
   EventLoop loop;
   TransitionCounter transitions;
   BLOCKNAT_ASSIGN_OR_RETURN(daemon, ControllerDaemon::start(loop, tls, options));

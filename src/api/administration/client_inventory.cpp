@@ -34,10 +34,10 @@ constexpr std::size_t kMaxCertificateCount = 200'000;
 
 }  // namespace
 
-ClientInventory::ClientInventory(EventLoop& loop, Router& router, TlsContext tls,
+ClientInventory::ClientInventory(EventLoop& loop, Router& router, NodeCredentials credentials,
                                  const std::map<std::string, Ipv4Address>& controllers)
-    : tls_(std::move(tls)),
-      peers_(loop, tls_, controllers),
+    : credentials_(std::move(credentials)),
+      peers_(loop, credentials_.tls, controllers),
       poll_timer_(loop, [this] { poll_peers(); }),
       save_timer_(loop, [this] { save_certificates(); }),
       file_writer_(loop) {
@@ -63,6 +63,15 @@ ClientInventory::ClientInventory(EventLoop& loop, Router& router, TlsContext tls
 }
 
 void ClientInventory::record_certificate(const ClientCertificate& certificate) {
+  // A generation proves the revocation of the lower ones, which a registry from an old copy lacks.
+  // The next revocation must exceed it. The CredentialUpdater saves the record.
+  if (certificate.role != Role::Controller && is_valid_name(certificate.name) &&
+      certificate.generation > credentials_.tls.get_registry()
+                                   ->get_record(certificate.role, certificate.name)
+                                   .generation) {
+    const IdentityRecord record{certificate.role, certificate.name, certificate.generation};
+    credentials_.apply_identities({&record, 1});
+  }
   const std::pair key(certificate.role, certificate.name);
   if (certificate.role == Role::Controller || !is_valid_name(certificate.name) ||
       (certificates_.size() >= kMaxCertificateCount && !certificates_.contains(key))) {
@@ -88,7 +97,7 @@ void ClientInventory::collect_metrics(MetricsWriter& writer) const {
 }
 
 std::vector<ClientCertificate> ClientInventory::list_certificates() const {
-  const auto registry = tls_.get_registry();
+  const auto registry = credentials_.tls.get_registry();
   const std::int64_t oldest_unix_ms = get_unix_milliseconds() - to_milliseconds(kExpiredRetention);
   std::vector<ClientCertificate> certificates;
   for (const auto& [key, certificate] : certificates_) {
@@ -156,7 +165,7 @@ void ClientInventory::save_certificates() {
 }
 
 std::filesystem::path ClientInventory::get_file_path() const {
-  return tls_.get_directory() / "clients.json";
+  return credentials_.tls.get_directory() / "clients.json";
 }
 
 }  // namespace blocknat::api

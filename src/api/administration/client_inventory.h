@@ -27,7 +27,7 @@ BOOST_DESCRIBE_STRUCT(ClientCertificate, (),
 class ClientInventory {
  public:
   /// Adds GET /v1/certificates, and observes the certificates of all requests to `router`.
-  ClientInventory(EventLoop& loop, Router& router, TlsContext tls,
+  ClientInventory(EventLoop& loop, Router& router, NodeCredentials credentials,
                   const std::map<std::string, Ipv4Address>& controllers);
 
   void record_certificate(const ClientCertificate& certificate);
@@ -50,7 +50,7 @@ class ClientInventory {
   void save_certificates();
   std::filesystem::path get_file_path() const;
 
-  TlsContext tls_;
+  NodeCredentials credentials_;
   PeerClients peers_;
   std::map<std::pair<Role, std::string>, ClientCertificate> certificates_;
   bool is_save_scheduled_ = false;

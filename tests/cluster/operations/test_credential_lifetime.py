@@ -53,6 +53,13 @@ def send_request(connection, method, target, body=None):
     return response.status, response.read().decode()
 
 
+def is_rejected(cluster, credentials):
+    try:
+        return send_request(connect_api(cluster, credentials), "GET", "/v1/version")[0] == 401
+    except (ssl.SSLError, ConnectionError):
+        return True
+
+
 def read_public_key(key_path):
     return subprocess.check_output(["openssl", "pkey", "-pubout", "-in", key_path], text=True)
 
@@ -115,3 +122,38 @@ def test_open_connection_is_rejected_when_its_authority_is_retired(cluster):
     assert send_request(connection, "GET", "/v1/version")[0] == 200
     finish_rotation(admin)
     assert send_request(connection, "GET", "/v1/gateways")[0] == 401
+
+
+def test_controller_renews_its_expired_certificates_at_its_start(cluster):
+    admin = start_single_controller(cluster)
+    admin.kill_daemon()
+    directory = admin.config_directory / "controller"
+    for credentials, authority in [("credentials", "cluster"), ("store-credentials", "store")]:
+        path, issuer = directory / credentials / "node.crt", directory / "authority" / authority
+        request = subprocess.check_output(["openssl", "req", "-new", "-key", path.with_name("node.key"),
+                                           "-subj", "/CN=controller-0/OU=controller"])
+        subprocess.run(["openssl", "x509", "-req", "-days", "0", "-set_serial", "1", "-CA", issuer / "ca.crt",
+                        "-CAkey", issuer / "ca.key", "-out", path], input=request, check=True)
+        wait_until(lambda: subprocess.run(["openssl", "x509", "-checkend", "0", "-in", path]).returncode != 0)
+
+    admin.start_daemon("controller")
+
+    cluster.wait_until_healthy()
+
+
+def test_revocation_covers_a_readmission_that_a_copy_of_the_configuration_lacks(cluster, tmp_path):
+    admin = start_single_controller(cluster)
+    client, credentials = add_client(cluster)
+    first_credentials = shutil.copytree(credentials, tmp_path / "first-credentials")
+    admin.run_cli("certificate", "revoke", "orchestrator", "alice")
+    client.join(cluster.create_token("orchestrator", "alice"))
+    admin.kill_daemon()
+    for name in ["identities.json", "clients.json"]:
+        (admin.config_directory / "controller/credentials" / name).unlink(missing_ok=True)
+    restart_controller(admin)
+    assert send_request(connect_api(cluster, credentials), "GET", "/v1/version")[0] == 200
+    assert is_rejected(cluster, first_credentials)
+
+    admin.run_cli("certificate", "revoke", "orchestrator", "alice")
+
+    assert is_rejected(cluster, credentials)
