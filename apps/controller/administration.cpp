@@ -10,7 +10,7 @@
 namespace blocknat::controller {
 
 Status renew_expired_certificates(const TlsContext& tls, const ControllerDaemonOptions& options) {
-  const PeerIdentity identity = tls.get_identity();
+  const PeerIdentity& identity = tls.get_identity();
   const auto member = options.store.controllers.find(identity.name);
   if (options.authority_directory.empty() || identity.role != Role::Controller ||
       member == options.store.controllers.end() ||

@@ -8,7 +8,7 @@ Status renew_controller_certificates(const NodeCredentials& credentials,
                                      const AuthorityStore& authorities, Ipv4Address address,
                                      Duration validity) {
   BLOCKNAT_RETURN_IF_ERROR(credentials.load_identities());
-  const PeerIdentity identity = credentials.tls.get_identity();
+  const PeerIdentity& identity = credentials.tls.get_identity();
   const auto registry = credentials.tls.get_registry();
   if (registry->is_revoked(identity)) {
     return make_error("controller {} has been replaced", identity.name);
