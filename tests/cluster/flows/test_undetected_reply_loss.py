@@ -5,6 +5,7 @@ import json
 import socket
 import time
 
+import pytest
 from datagram_flows import open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_for_floors,
                          wait_until_connected)
@@ -22,8 +23,21 @@ DEAD_BOND_MEMBER_RULES = "; ".join(f"oifname border0 ip daddr {GATEWAY['addresse
                                    for match in ("udp dport", "udp dport 862 udp sport"))
 
 
-def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, payload_size=0, extra_address_count=0):
-    """Deletes the VM `old` while `router_rules` drop its streams, and returns how many then reach the VM `new`."""
+def add_fault_table(cluster, namespace, rules):
+    """Applies `rules` to the packets that the router or the underlay forwards, and returns the table's name."""
+    table, hook = "ip fault", "forward"
+    if namespace == "underlay":
+        links = json.loads(cluster.run_in(namespace, "ip", "-json", "link", "show", "type", "veth").stdout)
+        devices = ", ".join(f'"{link["ifname"]}"' for link in links)
+        table, hook = "netdev fault", f"ingress devices = {{ {devices} }}"
+    chain = f"chain rules {{ type filter hook {hook} priority 0; {rules}; }}"
+    cluster.run_in(namespace, "nft", f"table {table} {{ {chain}; }}")
+    return table
+
+
+def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_size=0, extra_address_count=0,
+                        namespace="router"):
+    """Deletes the VM `old` while `rules` in `namespace` drop its streams, and returns how many then reach `new`."""
     extra_gateways = [declare_gateway(f"extra-{index}", 10 + index) for index in range(extra_address_count)]
     gateways = GATEWAYS + extra_gateways
     vms = VMS + [declare_vm(gateway["name"], gateway["name"]) for gateway in extra_gateways]
@@ -53,8 +67,7 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, pa
     with (repeat_in_background(send_round, 0.1),
           repeat_in_background(lambda: sender.sendto(b"request", (SERVER_ADDRESS, 9)), 0.005)):
         time.sleep(2)
-        chain = f"chain forward {{ type filter hook forward priority 0; {router_rules}; }}"
-        cluster.run_in("router", "nft", f"table ip fault {{ {chain}; }}")
+        table = add_fault_table(cluster, namespace, rules)
         # A stream that still arrives would keep the block leased.
         arriving_ports = capture_stream_ports(cluster.create_socket("old", socket.SOCK_RAW, socket.IPPROTO_UDP))
         endpoints -= {endpoint for endpoint in endpoints if endpoint[1] in arriving_ports}
@@ -63,7 +76,7 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, router_rules, pa
         deadline = time.monotonic() + FAULT_DURATION
         while time.monotonic() < deadline and any(lease["id"] in lease_ids for lease in list_leases(cluster, "shop")):
             time.sleep(0.3)
-        cluster.run_in("router", "nft", "delete table ip fault")
+        cluster.run_in(namespace, "nft", f"delete table {table}")
         wait_until_connected(cluster, "new")
         capture = cluster.create_socket("new", socket.SOCK_RAW, socket.IPPROTO_UDP)
         send_from_ports(cluster, "new", range(2000, 32000), server.getsockname())
@@ -97,4 +110,12 @@ def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
 @mark_known_bug("N152", "the loss of large replies alone counts as silence", is_race=True)
 def test_router_drops_only_large_packets(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 1, "oifname border0 meta length > 1000 drop", 1200)
+    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
+
+
+@mark_known_bug("N174", "loss in the underlay on one path, or of large packets, counts as silence", is_race=True)
+@pytest.mark.parametrize("match", ["udp sport & 1 == 0", "ip length > 1500"], ids=["path", "mtu"])
+def test_underlay_drops_some_tunnel_packets(create_cluster, tmp_path, match):
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 2, f"udp dport 6081 {match} drop", 1472,
+                                       namespace="underlay")
     assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
