@@ -8,9 +8,11 @@ revoke` then succeeded, and the admin kept working.
 **Fix.** A certificate's generation proves the revocation of all lower ones. The inventory raises the registry to each
 generation that it sees, which also revokes the older certificates again.
 
-**Limit.** A revocation that is in no copy stays lost until the name's newer certificate is used. If that certificate
+**Still open.** A revocation that is in no copy stays lost until the name's newer certificate is used. If that certificate
 has been idle since the rebuild, one revocation does not cover it. The manual now says when to repeat the copy.
 
 **Cost.** One lookup in the registry per request.
 
 **Tests.** `test_revocation_covers_a_readmission_that_a_copy_of_the_configuration_lacks`.
+The open part has the expected failure `test_revocation_covers_an_idle_readmission_that_a_copy_of_the_configuration_lacks`.
+Generations drawn from the wall clock could close it. That was not tried: it makes revocation depend on right clocks.

@@ -11,6 +11,7 @@ import pytest
 
 from dev_cluster import wait_until
 from installed_cluster import InstalledCluster
+from known_bugs import assert_fixed, mark_known_bug
 from repository import BINARY_DIRECTORY
 
 
@@ -141,19 +142,34 @@ def test_controller_renews_its_expired_certificates_at_its_start(cluster):
     cluster.wait_until_healthy()
 
 
-def test_revocation_covers_a_readmission_that_a_copy_of_the_configuration_lacks(cluster, tmp_path):
+def readmit_client_and_lose_the_revocation(cluster):
+    """Returns the client's revoked credentials and its current ones."""
     admin = start_single_controller(cluster)
     client, credentials = add_client(cluster)
-    first_credentials = shutil.copytree(credentials, tmp_path / "first-credentials")
+    first_credentials = shutil.copytree(credentials, cluster.directory / "first-credentials")
     admin.run_cli("certificate", "revoke", "orchestrator", "alice")
     client.join(cluster.create_token("orchestrator", "alice"))
     admin.kill_daemon()
     for name in ["identities.json", "clients.json"]:
         (admin.config_directory / "controller/credentials" / name).unlink(missing_ok=True)
     restart_controller(admin)
+    return first_credentials, credentials
+
+
+def test_revocation_covers_a_readmission_that_a_copy_of_the_configuration_lacks(cluster):
+    first_credentials, credentials = readmit_client_and_lose_the_revocation(cluster)
     assert send_request(connect_api(cluster, credentials), "GET", "/v1/version")[0] == 200
     assert is_rejected(cluster, first_credentials)
 
-    admin.run_cli("certificate", "revoke", "orchestrator", "alice")
+    cluster.admin.run_cli("certificate", "revoke", "orchestrator", "alice")
 
     assert is_rejected(cluster, credentials)
+
+
+@mark_known_bug("N173", "a revocation misses a readmitted certificate that rebuilt controllers have never seen")
+def test_revocation_covers_an_idle_readmission_that_a_copy_of_the_configuration_lacks(cluster):
+    _, credentials = readmit_client_and_lose_the_revocation(cluster)
+
+    cluster.admin.run_cli("certificate", "revoke", "orchestrator", "alice")
+
+    assert_fixed(is_rejected(cluster, credentials), "the revoked certificate is accepted")
