@@ -348,6 +348,10 @@ void DeviceManager::apply_result(ReconcileResult result) {
   for (InterfaceUpdate& update : result.updates) {
     const auto entry = devices_.find(VmId(update.vm->attachment_id()));
     if (entry != devices_.end() && entry->second->request.vm == update.vm) {
+      if (const auto& port = update.port ? update.port : entry->second->port;
+          port && update.segment_size_lookup) {
+        port->set_segment_size_lookup(std::move(update.segment_size_lookup));
+      }
       apply_update(*entry->second, update);
     } else if (update.port) {
       close_in_background(std::move(update.port));

@@ -414,7 +414,7 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
   binding = binding.and_then([&](Binding planned) -> Result<Binding> {
     BLOCKNAT_RETURN_IF_ERROR(prevent_flooding(vm, planned));
     if (!state.binding || !state.binding->shares_port(planned)) {
-      BLOCKNAT_ASSIGN_OR_RETURN(opened, open_vm_port(state, planned, links));
+      BLOCKNAT_ASSIGN_OR_RETURN(opened, open_vm_port(state, planned));
       port = std::move(opened);
     }
     return planned;
@@ -442,13 +442,15 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
   const bool has_unsaved_pin = is_guest_pinned(vm) && guest.guest_mac_address != MacAddress{} &&
                                !guests_.has_saved_address(VmId(vm.attachment_id())) &&
                                !guests_.has_saved_address(get_pin_record_id(vm));
-  return InterfaceUpdate{state.vm,
-                         std::move(binding),
-                         std::move(port),
-                         has_lost_guest,
-                         guest.alternative_mac_addresses,
-                         awaits_gateway_port,
-                         has_unsaved_pin};
+  return InterfaceUpdate{
+      state.vm,
+      std::move(binding),
+      std::move(port),
+      has_lost_guest,
+      guest.alternative_mac_addresses,
+      awaits_gateway_port,
+      has_unsaved_pin,
+      state.binding ? make_segment_size_lookup(vm, *state.binding, links) : nullptr};
 }
 
 // A learned entry ages, after which the bridge floods, and moves to any port that uses its address.
@@ -476,9 +478,7 @@ void InterfaceReconciler::pin_guest_entry(VmState& state, const LinkTable& links
 }
 
 Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const VmState& state,
-                                                                        Binding& binding,
-                                                                        const LinkTable& links) {
-  using fastpath::SegmentSizeRecorder;
+                                                                        Binding& binding) {
   const proto::Vm& vm = *state.vm;
   const GuestRecord& guest = get_guest(vm);
   const bool knows_guest = is_guest_pinned(vm) || keeps_guest(state, binding);
@@ -491,27 +491,29 @@ Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const Vm
     tap.tag = assign_tag(tap);
     binding = make_binding(vm, tap, tap);
   }
-  const Link* link = links.find_by_index(binding.port_index);
-  const bool is_veth =
-      binding.path == PacketPath::GatewayPort || (link != nullptr && link->kind == "veth");
-  if (is_veth && SegmentSizeRecorder::is_required()) {
-    if (Status status = provide_segment_sizes(*port, binding.port_index); !status) {
-      spdlog::warn("vm={} cannot use UDP segmentation offload: {}", vm.name(),
-                   status.error().message);
-    }
-  }
   return std::move(port);
 }
 
-Status InterfaceReconciler::provide_segment_sizes(EthernetPort& port, unsigned interface_index) {
+DevicePort::SegmentSizeLookup InterfaceReconciler::make_segment_size_lookup(
+    const proto::Vm& vm, const Binding& binding, const LinkTable& links) {
   using fastpath::SegmentSizeRecorder;
-  if (!segment_size_recorder_) {
-    BLOCKNAT_ASSIGN_OR_RETURN(recorder, SegmentSizeRecorder::start());
-    segment_size_recorder_ = std::make_shared<SegmentSizeRecorder>(std::move(recorder));
+  const Link* link = links.find_by_index(binding.port_index);
+  const bool is_veth =
+      binding.path == PacketPath::GatewayPort || (link != nullptr && link->kind == "veth");
+  if (!is_veth || !SegmentSizeRecorder::is_required()) {
+    return nullptr;
   }
-  port.set_segment_size_lookup(std::bind_front(&SegmentSizeRecorder::find_segment_size,
-                                               segment_size_recorder_, interface_index));
-  return {};
+  if (!segment_size_recorder_) {
+    Result<SegmentSizeRecorder> recorder = SegmentSizeRecorder::start();
+    if (!recorder) {
+      spdlog::warn("vm={} cannot use UDP segmentation offload: {}", vm.name(),
+                   recorder.error().message);
+      return nullptr;
+    }
+    segment_size_recorder_ = std::make_shared<SegmentSizeRecorder>(std::move(*recorder));
+  }
+  return std::bind_front(&SegmentSizeRecorder::find_segment_size, segment_size_recorder_,
+                         binding.port_index);
 }
 
 void InterfaceReconciler::sample_drops(const LinkTable& links, const HostPolicy& policy) {

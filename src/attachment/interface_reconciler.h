@@ -49,6 +49,8 @@ struct InterfaceUpdate {
   bool awaits_gateway_port = false;
   /// The VM is pinned to a MAC address that no record on the disk has.
   bool has_unsaved_pin = false;
+  /// For the VM's port, which may be inherited from a predecessor. Empty if it needs none.
+  DevicePort::SegmentSizeLookup segment_size_lookup;
 };
 
 struct ReconcileResult {
@@ -128,9 +130,10 @@ class InterfaceReconciler {
                                                const LinkTable& links);
   /// Keeps the bridge of the agent's TAP from sending replies to a port that joins it later.
   void pin_guest_entry(VmState& state, const LinkTable& links);
-  Result<std::shared_ptr<EthernetPort>> open_vm_port(const VmState& state, Binding& binding,
-                                                     const LinkTable& links);
-  Status provide_segment_sizes(EthernetPort& port, unsigned interface_index);
+  Result<std::shared_ptr<EthernetPort>> open_vm_port(const VmState& state, Binding& binding);
+  DevicePort::SegmentSizeLookup make_segment_size_lookup(const proto::Vm& vm,
+                                                         const Binding& binding,
+                                                         const LinkTable& links);
   void sample_drops(const LinkTable& links, const HostPolicy& policy);
 
   Ipv4Address underlay_address_;

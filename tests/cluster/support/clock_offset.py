@@ -1,6 +1,6 @@
 """Shifts the wall clock of one process."""
 
-import subprocess
+from preload_library import build_preload_library
 
 # libfaketime does not work with the controller's allocator.
 CLOCK_LIBRARY_SOURCE = """
@@ -22,6 +22,4 @@ time_t time(time_t *result) {
 
 def build_clock_library(path, offset_seconds):
     """Returns `path`, for LD_PRELOAD."""
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DOFFSET_SECONDS={offset_seconds}", "-x", "c", "-", "-o", path],
-                   input=CLOCK_LIBRARY_SOURCE, text=True, check=True)
-    return path
+    return build_preload_library(path, CLOCK_LIBRARY_SOURCE, OFFSET_SECONDS=offset_seconds)
