@@ -15,7 +15,9 @@ batch of datagrams from a tunneled TCP packet with segmentation offload.
 **Cost.** With agent and border in user space on a busy machine, one TCP upload fell from 2.9 and 5.4 Gbit/s to 1.8 and 4.9 (two pairs of runs, with GRO
 off in both daemons). The fast path is not affected.
 
-**Not covered.** An agent's tunnel socket keeps `UDP_GRO`, so its `overload` still counts a lost batch of replies as one. So does a border for a
-tunneled TCP packet that a virtual link has not split.
+**The agent** had the same fault: a paused one counted 57,389 of 100,002 lost replies. Its tunnel socket has no `UDP_GRO` either. The first attempt failed,
+because the flood filter turned the option on again. One TCP download in user space had 2.0 to 7.4 Gbit/s before and 2.8 to 5.1 after (four runs each, on a busy machine).
 
-**Tests.** `DatagramSocketTest.DiscardCountsEachSegmentOfAMessage`, `test_paused_border_counts_each_lost_packet`.
+**Not covered.** A tunneled TCP packet that a virtual link has not split still counts as one.
+
+**Tests.** `DatagramSocketTest.DiscardCountsEachSegmentOfAMessage`, `test_paused_border_counts_each_lost_packet`, `test_paused_agent_counts_each_lost_reply`.

@@ -158,7 +158,8 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
   const DatagramSocketOptions tunnel_options{
       .local = configuration_.underlay,
       .max_bundle_size = configuration_.link ? kMaxDatagramSize : 0,
-      .offloads_segmentation = !configuration_.link};
+      .offloads_segmentation = !configuration_.link,
+      .counts_each_loss = true};
   BLOCKNAT_ASSIGN_OR_RETURN(
       tunnel,
       open_socket(tunnel_options, inherited_state ? inherited_state->tunnel_descriptor() : -1));

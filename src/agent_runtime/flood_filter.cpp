@@ -75,15 +75,14 @@ void append_rule(Program& program, FloodTarget target, FloodLimit limit) {
 
 Status set_flood_limits(const DatagramSocket& tunnel_socket, const FloodLimits& limits) {
   const int descriptor = tunnel_socket.get_descriptor();
-  // With GRO, a message's first frame would decide for all its frames. A merged message that is
-  // already queued is read as one bundle.
-  set_socket_option(descriptor, SOL_UDP, UDP_GRO, limits.empty() ? 1 : 0);
   if (limits.empty()) {
     if (!set_socket_option(descriptor, SOL_SOCKET, SO_DETACH_FILTER, 0) && errno != ENOENT) {
       return make_system_error("cannot detach the flood filter");
     }
     return {};
   }
+  // With GRO, a message's first frame would decide for all its frames.
+  set_socket_option(descriptor, SOL_UDP, UDP_GRO, 0);
   Program program = make_prologue();
   for (const auto& [target, limit] : limits) {
     append_rule(program, target, limit);

@@ -7,9 +7,9 @@
 
 namespace blocknat::agent {
 
-/// Replaces the socket filter of `tunnel_socket` with one that enforces `limits` on each frame, and
-/// enables GRO only if `limits` is empty. The kernel counts what it drops in
-/// DatagramSocket::query_loss_count, so those packets still keep holds from ending (S10).
+/// Replaces the socket filter of `tunnel_socket` with one that enforces `limits` on each frame, for
+/// which it disables GRO. The kernel counts what it drops in DatagramSocket::query_loss_count, so
+/// those packets still keep holds from ending (S10).
 Status set_flood_limits(const DatagramSocket& tunnel_socket, const FloodLimits& limits);
 
 /// The limits survive a reload.
