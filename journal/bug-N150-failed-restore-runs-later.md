@@ -5,7 +5,7 @@ continued. When the partition ended, at any later time, they continued from the 
 
 **Cause.** The controller replaced its log at once, under an epoch that only it had promised. [N123](bug-N123-override-stays-armed.md) ended the request, but that log stayed the freshest.
 
-**Fix.** The log is replaced only once a majority reports the epoch. Any cold start without this controller then has a later one. Otherwise the request fails after 1 s.
+**Fix.** The log is replaced only once a majority reports the epoch. Any cold start without this controller then has a later one. Otherwise the request fails after 10 s ([N180](bug-N180-restore-on-slow-disks.md)).
 
 **Cost.** The failed request's promise remains, so the controllers do an ordinary cold start when the partition ends. It keeps all writes and flows.
 

@@ -28,6 +28,8 @@ using proto::RecoveryStatus;
 constexpr Duration kSeedingPollInterval = 10ms;
 /// Longer than an election.
 constexpr Duration kMemberPartitionTimeout = 5s;
+/// A controller is silent while it syncs its promise, so a restore does not fail on silence alone.
+constexpr Duration kRestorePromiseTimeout = 10s;
 
 std::optional<LogPosition> read_log_position(const StoreDirectory& directory) {
   const std::optional<std::filesystem::path> data_path = directory.find_current_data();
@@ -209,6 +211,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     partition_start_time_.reset();
     if (override_ && override_->restored_log) {
       restore_epoch_ = core_.get_promised_epoch();
+      restore_deadline_ = get_monotonic_time() + kRestorePromiseTimeout;
     } else {
       finish_stopping();
     }
@@ -220,7 +223,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     if (restore_epoch_ == 0) {
       return;
     }
-    if (!core_.requests_override() || !core_.reaches_majority() ||
+    if (!core_.requests_override() || get_monotonic_time() >= restore_deadline_ ||
         core_.get_promised_epoch() != restore_epoch_) {
       core_.cancel_override();
       std::exchange(override_, nullptr)
@@ -471,6 +474,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
   std::shared_ptr<const Override> override_;
   /// The epoch of `override_` while it waits for a majority's promises, or 0.
   std::uint64_t restore_epoch_ = 0;
+  MonotonicTime restore_deadline_;
   /// Set from the end of `override_` until a majority votes.
   std::shared_ptr<const Override> unconfirmed_override_;
   /// Of the last seed that this process has tried to adopt since the last override, or 0.

@@ -6,7 +6,21 @@ import json
 from api_session import ApiSession
 from dev_cluster import wait_until
 from installed_cluster import InstalledCluster
+from preload_library import build_preload_library
 from repository import BINARY_DIRECTORY
+
+# The main thread's next fsync takes 2 s if DIRECTORY has a file named after the process ID.
+SLOW_SYNC_SOURCE = """
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int descriptor) {
+  char path[4096];
+  snprintf(path, sizeof path, "%s/%d", DIRECTORY, getpid());
+  if (gettid() == getpid() && unlink(path) == 0) sleep(2);
+  return syscall(SYS_fsync, descriptor);
+}
+"""
 
 
 def test_restore_survives_the_loss_of_the_controller_that_confirmed_it(tmp_path):
@@ -55,3 +69,24 @@ def test_failed_restore_does_not_run_when_a_partition_ends(cluster, tmp_path):
 
     wait_until(lambda: cluster.get_metric("controller-0", "blocknat_store_member_voting") == 1, timeout=60)
     assert "after" in [gateway["name"] for gateway in run_until_success("get", "gateways")["gateways"]]
+
+
+def test_restore_waits_for_controllers_that_save_their_promise_slowly(create_cluster, tmp_path):
+    cluster = create_cluster()
+    cluster.environment["LD_PRELOAD"] = str(
+        build_preload_library(tmp_path / "slow-sync.so", SLOW_SYNC_SOURCE, DIRECTORY=f'"{tmp_path}"'))
+    cluster.start("--hosts", 1, "--borders", 1)
+    cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    nodes = cluster.get_nodes()
+    results = []
+
+    # A stalled controller can fail one request. The CLI would repeat it without the delay.
+    while len(results) < 3 and {"started": True} not in results:
+        wait_until(lambda: all(cluster.get_metric(f"controller-{index}", "blocknat_store_member_voting")
+                               for index in range(3)), timeout=60)
+        for name in "controller-1", "controller-2":
+            (tmp_path / str(nodes[name]["pid"])).touch()
+        results.append(ApiSession(cluster).send_request(
+            "POST", "/v1/restore?confirm=true", (tmp_path / "region.backup").read_bytes(), expected_status=None))
+
+    assert {"started": True} in results
