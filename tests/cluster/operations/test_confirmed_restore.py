@@ -68,7 +68,13 @@ def test_failed_restore_does_not_run_when_a_partition_ends(cluster, tmp_path):
     cluster.run_in("controller-0", "nft", "delete", "table", "inet", "fault")
 
     wait_until(lambda: cluster.get_metric("controller-0", "blocknat_store_member_voting") == 1, timeout=60)
-    assert "after" in [gateway["name"] for gateway in run_until_success("get", "gateways")["gateways"]]
+
+    def read_current_gateways():
+        """Until the cold start has a leader, the CLI warns and prints an answer that may be out of date."""
+        result = cluster.run_cli("get", "gateways", "-o", "json", check=False)
+        return result.returncode == 0 and "out of date" not in result.stderr and json.loads(result.stdout)["gateways"]
+
+    assert "after" in [gateway["name"] for gateway in wait_until(read_current_gateways, timeout=60)]
 
 
 def test_restore_waits_for_controllers_that_save_their_promise_slowly(create_cluster, tmp_path):
