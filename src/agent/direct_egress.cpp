@@ -90,6 +90,7 @@ void DirectEgress::discard_probe_results() {
   accepted_addresses_.clear();
   for (auto& [public_address, address] : addresses_) {
     address.token.reset();
+    address.next_probe_time = {};
   }
 }
 

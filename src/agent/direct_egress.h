@@ -41,6 +41,7 @@ class DirectEgress {
                        const ProbeSender& send_probe, MonotonicTime current_time);
   void handle_probe_answer(const tunnel::AddressProbe& probe);
   /// Makes every address wait for a new probe, as is needed when a route to the fabric appears.
+  /// A rejected address gets it at once too, since it may have failed for the lack of that route.
   void discard_probe_results();
 
   /// On the clock of make_request.

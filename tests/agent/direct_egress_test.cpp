@@ -70,6 +70,16 @@ TEST_F(DirectEgressTest, AddressNeedsAnAnswerFromEveryRoute) {
   EXPECT_EQ(egress.count_rejected_addresses(), 0U);
 }
 
+TEST_F(DirectEgressTest, NewRouteMakesRejectedAddressesBeProbedAtOnce) {
+  for (int index = 0; index <= DirectEgress::kMaxFailureCount; ++index) {
+    run_heartbeat(0);
+  }
+  ASSERT_EQ(egress.count_rejected_addresses(), 3U);
+  egress.discard_probe_results();
+  EXPECT_EQ(run_heartbeat(2), 3U);
+  EXPECT_EQ(egress.get_accepted_addresses().size(), 3U);
+}
+
 TEST_F(DirectEgressTest, OneLostProbeTestsEveryAddress) {
   run_heartbeat(2);
   EXPECT_EQ(run_heartbeat(0), 1U);
