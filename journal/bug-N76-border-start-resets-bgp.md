@@ -15,6 +15,8 @@ allocate the large map. The limit of 2 s is unchanged.
 
 At 15 ms, 179 of 180 tests with BIRD passed, at load averages of up to 2,000. In the other, `ip route flush` failed
 with "No such process", probably because BIRD had just withdrawn a route. That test now repeats the command.
+An independent checker, a model, then stopped the router's BIRD for 200 ms at the start of a test. The test of a border's
+ICMP errors lost its only probe, and passed at 100 ms or without the stop. The tests with that probe are `exclusive` too.
 
 **Wrong guesses.** `uplink_down` just after the start is the fixture's removal of the static default route. Touching and
 freeing 80 MiB before the allocation left 81 to 192 ms. N33 is unrelated.

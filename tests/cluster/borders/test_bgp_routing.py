@@ -49,10 +49,13 @@ def test_border_that_silently_loses_the_router_tells_the_agents(bgp_cluster):
         wait_until(lambda: has_condition(bgp_cluster, "border-0", "uplink_down"))
 
 
+# These two send each probe once. A stall of BIRD for 75 ms resets the BGP sessions, which loses it.
+@pytest.mark.exclusive
 def test_icmp_errors_of_a_border_reach_the_vm(bgp_cluster):
     assert_border_errors_reach_vm(bgp_cluster)
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("rp_filter", [1, 2])
 def test_border_that_creates_its_device_forwards_under_reverse_path_filtering(bgp_cluster, rp_filter):
     for name in [*bgp_cluster.get_nodes(), "vm-0"]:
