@@ -18,6 +18,10 @@ constexpr Duration kSearchIntervalPerPort = 1us;
 /// A VM without a free port would otherwise spend that whole allowance on searches that fail.
 constexpr Duration kFailedSearchIntervalPerPort = 20us;
 constexpr Duration kSearchBurst = 100ms;
+/// Added to the burst if a port is known to have no live flow. It covers a failed search, and the
+/// searches that fill N ports, which probe about N * ln(N) of them.
+constexpr Duration kFreePortBurstPerPort =
+    kFailedSearchIntervalPerPort + 16 * kSearchIntervalPerPort;
 /// Bound a count of live flows once that allowance is spent.
 constexpr std::uint32_t kMaxUnbudgetedLiveCount = 32;
 constexpr std::uint32_t kMaxUnbudgetedProbeCount = 2048;
@@ -32,6 +36,13 @@ std::uint32_t get_queue_cost(std::size_t packet_length) {
 
 Packet make_packet(std::span<std::uint8_t> bytes) {
   return {.data = bytes.data(), .length = static_cast<std::uint32_t>(bytes.size())};
+}
+
+/// Returns an upper bound of the VM's live flows to the packet's destination.
+std::int32_t get_max_live_count(const flow::Context& context, const flow::VmState& state) {
+  const flow::DestinationGroup* const group =
+      state.max_destination_count != 0 ? flow::find_destination_group(context, state) : nullptr;
+  return flow::load_shared(group != nullptr ? group->live_count : state.live_count);
 }
 
 }  // namespace
@@ -186,13 +197,22 @@ flow::OpenResult Vm::search_all_ports(flow::Context& context) {
     // The new ports are free.
     search_time_ = std::min(search_time_, host_.current_time);
   }
-  if (search.port_count == 0 || search_time_ > host_.current_time + kSearchBurst) {
+  if (search.port_count == 0) {
+    return search.result;
+  }
+  const bool has_free_port =
+      std::int64_t{get_max_live_count(context, get_state())} + sweep_result_.foreign_count <
+      search.port_count;
+  if (search_time_ > host_.current_time + kSearchBurst +
+                         (has_free_port ? search.port_count * kFreePortBurstPerPort : Duration{})) {
     return search.result;
   }
   search.sufficient_rating = flow::kUnusable + 1;
   // TCP reaches the oldest tuple by going in turn. Other flows fill the VM's older ranges, which a
-  // search in turn would have to cross.
-  std::uint64_t stride = context.key.protocol == IpProtocol::Tcp ? 1 : search.port_count * 0.618;
+  // search in turn would have to cross. With a fixed stride, the used ports would form long runs.
+  const std::uint32_t stride_offset = (context.random_bits >> 16U) % (search.port_count / 64 + 1);
+  std::uint64_t stride =
+      context.key.protocol == IpProtocol::Tcp ? 1 : search.port_count * 0.618 + stride_offset;
   while (std::gcd(stride, search.port_count) != 1) {
     ++stride;
   }

@@ -112,5 +112,21 @@ TEST_F(LimitTest, RetriesAtThePortLimitCauseNoRefusalTowardABusyDestinationWithT
   EXPECT_EQ(open_udp_flows(vm, 255, other_server).size(), 255U);
 }
 
+TEST_F(LimitTest, BurstOfConnectionsUsesEveryPortOfAnAddress) {
+  constexpr std::uint32_t kPortCount = 64512;
+  for (const std::uint32_t port_limit : {0U, kPortCount}) {
+    gateway.min_ports_per_vm = kPortCount;
+    gateway.max_ports_per_vm = port_limit;
+    options.min_bucket_count = 32768;
+    reset_translator();
+    last_client_port = 0;
+    grant_blocks(kPortCount / gateway.block_size);
+    deny_grants();
+
+    EXPECT_EQ(open_udp_flows(vm, kPortCount).size(), kPortCount) << "port_limit=" << port_limit;
+    EXPECT_TRUE(open_udp_flows(vm, 1).empty());
+  }
+}
+
 }  // namespace
 }  // namespace blocknat::nat
