@@ -7,6 +7,7 @@ import time
 import pytest
 
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 
 SERVER = ("198.51.100.1", 7000)
 BORDER_COUNT = 8
@@ -57,4 +58,26 @@ def test_replies_are_relayed_until_the_path_is_repaired(create_cluster, fast_pat
 
     cluster.run_in("border-0", "ip", "neighbor", "delete", *neighbor)
     wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 0)
+    wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
+
+
+@mark_known_bug("N185", "only an agent renews a relay")
+def test_relay_outlasts_the_agent_of_its_host(create_cluster):
+    cluster = create_cluster().start("--hosts", 5, "--agent-argument=--fast-path=on")
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(SERVER)
+    clients = cluster.call_in("vm-0", lambda: [socket.socket(type=socket.SOCK_DGRAM) for _ in range(FLOW_COUNT)])
+    wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
+    cluster.run_in("border-0", "ip", "neighbor", "replace", cluster.get_nodes()["host-0"]["address"], "dev", "eth0",
+                   "lladdr", "02:00:00:00:00:01")
+    wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1)
+    wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
+
+    cluster.run_cli("dev", "kill", "host-0")
+
+    # A relay ends 3 s after the last request.
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline:
+        assert_fixed(cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1, "the relay has ended")
+        time.sleep(0.1)
     wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
