@@ -347,8 +347,10 @@ bool BorderDaemon::is_uplink_up(MonotonicTime current_time) const {
 void BorderDaemon::follow_core() {
   core_timer_.set_deadline(
       to_monotonic_time(std::min(core_.get_next_deadline(), next_check_time_)));
+  if (std::exchange(routing_state_, core_.get_routing_state()) != core_.get_routing_state()) {
+    workers_.front()->set_routing_state(routing_state_);
+  }
   if (std::exchange(condition_, core_.get_condition()) != core_.get_condition()) {
-    workers_.front()->set_routing_state(get_routing_state(condition_));
     configure_path_prober();
     log_condition();
   }

@@ -93,6 +93,7 @@ class BorderDaemon final : private BorderOutputs {
   std::optional<std::uint64_t> queue_drop_count_;
   MonotonicTime next_drop_check_time_;
   BorderCondition condition_ = BorderCondition::CatchingUp;
+  link::HelloState routing_state_ = link::HelloState::Down;
   bool is_shutting_down_ = false;
 };
 

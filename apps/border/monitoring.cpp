@@ -14,8 +14,7 @@ namespace {
 using Workers = std::span<const std::unique_ptr<Worker>>;
 
 std::string_view get_routing_name(const BorderCore& core) {
-  static constexpr auto kNames = std::to_array<std::string_view>({"down", "prefer_others", "up"});
-  return kNames[static_cast<std::size_t>(get_routing_state(core.get_condition()))];
+  return link::kHelloStateNames[static_cast<std::size_t>(core.get_routing_state())];
 }
 
 /// Sums the counter that `selector` selects in each worker's ForwarderCounters.

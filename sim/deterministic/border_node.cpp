@@ -80,7 +80,7 @@ void BorderNode::handle_tick() {
   forwarder_->handle_timeout(get_time());
   bundler_.flush();
   if (!world.network.is_partitioned(*this, world.internet)) {
-    hello_state_ = border::get_routing_state(core_->get_condition());
+    hello_state_ = core_->get_routing_state();
     hello_time_ = world.scheduler.get_time();
   }
 }

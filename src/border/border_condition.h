@@ -28,8 +28,9 @@ enum class BorderCondition : std::uint8_t {
 /// Returns a snake_case name.
 std::string_view to_string(BorderCondition condition);
 
-/// Returns what a border in `condition` asks of the router. A border that can forward is never
-/// withdrawn, only deprioritized, so a condition that all borders share loses no traffic.
+/// Returns the highest state that a border in `condition` asks of the router. A border that can
+/// forward is never withdrawn, only deprioritized, so a condition that all borders share loses no
+/// traffic.
 link::HelloState get_routing_state(BorderCondition condition);
 
 }  // namespace blocknat::border

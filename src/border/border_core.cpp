@@ -15,7 +15,6 @@ constexpr Duration kReportInterval = 100ms;
 constexpr Duration kLaggingReportDelay = 20ms;
 constexpr Duration kLivenessInterval = 500ms;
 constexpr Duration kAuditInterval = 50ms;
-constexpr Duration kReachTimeout = 175ms;
 constexpr Duration kMaxLagBehindAgents = 200ms;
 /// Makes a periodic output due at once.
 constexpr MonotonicTime kImmediately{};
@@ -211,10 +210,14 @@ void BorderCore::apply_host_observations(MonotonicTime current_time) {
   lag_behind_agents_.update_lag(replica_.get_revision(), agent_revision_, current_time);
   const Revision marker = witnesses_.get_newest_marker();
   gossip_.set_agent_revision(agent_revision_.is_before(marker) ? marker : agent_revision_);
-  gossip_.set_reach_percent(observations.reach_percent);
-  if (reaches_hosts(observations.reach_percent, current_time)) {
-    reach_deadline_ = current_time + kReachTimeout;
-  }
+  gossip_.set_reach_percent(get_delivery_percent(observations));
+  const std::size_t member_count = get_state().get_border_membership().members().size();
+  reach_.update_reach(
+      {.observations = observations,
+       .has_hosts = !get_state().get_resources().get_hosts().empty(),
+       .has_controller = has_controller(current_time),
+       .hears_most_borders = 2 * (count_live_peers(current_time) + 1) > member_count},
+      gossip_.get_peers(), current_time);
 }
 
 bool BorderCore::offers_disk(MonotonicTime current_time) const {
@@ -327,18 +330,6 @@ void BorderCore::update_condition(MonotonicTime current_time) {
   }
 }
 
-bool BorderCore::reaches_hosts(std::uint32_t reach_percent, MonotonicTime current_time) const {
-  if (reach_percent > 50 || get_state().get_resources().get_hosts().empty()) {
-    return true;
-  }
-  // Either most hosts are down, or this border is on the smaller side of a partition.
-  const bool has_better_peer = std::ranges::any_of(gossip_.get_peers(), [&](const auto& entry) {
-    return entry.second.is_alive(current_time) &&
-           entry.second.reach_percent >= std::max(50U, 2 * reach_percent);
-  });
-  return reach_percent > 0 && has_controller(current_time) && !has_better_peer;
-}
-
 BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const {
   if (!has_started_ || current_time >= get_permit_deadline()) {
     return BorderCondition::CatchingUp;
@@ -362,8 +353,7 @@ BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const
   if (path_condition_ != BorderCondition::Healthy) {
     return path_condition_;
   }
-  return current_time < reach_deadline_ ? BorderCondition::Healthy
-                                        : BorderCondition::HostsUnreachable;
+  return reach_.reaches_hosts() ? BorderCondition::Healthy : BorderCondition::HostsUnreachable;
 }
 
 std::vector<Endpoint> BorderCore::list_forwarding_peers(MonotonicTime current_time) const {

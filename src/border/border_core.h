@@ -7,6 +7,7 @@
 #include "border/border_condition.h"
 #include "border/forwarding/shared_state.h"
 #include "border/forwarding/table_installer.h"
+#include "border/paths/reach_tracker.h"
 #include "border/replication/catch_up.h"
 #include "border/replication/controller_tracker.h"
 #include "border/replication/gossip.h"
@@ -62,6 +63,10 @@ class BorderCore {
   bool is_unconfirmed() const { return replica_.get_persister().is_unconfirmed(); }
   const TableInstaller& get_installed_table() const { return installer_; }
   BorderCondition get_condition() const { return condition_; }
+  /// Returns what the border asks of the router.
+  link::HelloState get_routing_state() const {
+    return std::min(border::get_routing_state(condition_), reach_.get_max_state());
+  }
   CatchUpSource get_catch_up_source() const { return catch_up_source_; }
   /// Returns when forwarding ends unless the permit is renewed (S8), or kNoDeadline.
   MonotonicTime get_permit_deadline() const { return permit_.get_deadline(get_state()); }
@@ -90,7 +95,6 @@ class BorderCore {
   void update_permit(MonotonicTime current_time);
   void update_witnesses(MonotonicTime current_time);
   void update_condition(MonotonicTime current_time);
-  bool reaches_hosts(std::uint32_t reach_percent, MonotonicTime current_time) const;
   BorderCondition evaluate_condition(MonotonicTime current_time) const;
   std::vector<Endpoint> list_forwarding_peers(MonotonicTime current_time) const;
   /// See GossipMessage.heard_border_count.
@@ -124,8 +128,7 @@ class BorderCore {
   bool has_started_ = false;
   BorderCondition condition_ = BorderCondition::CatchingUp;
   LagTracker lag_behind_agents_;
-  /// The hosts count as unreachable from this time on.
-  MonotonicTime reach_deadline_;
+  ReachTracker reach_;
   RelayMap relays_;
   bool is_uplink_up_ = true;
   BorderCondition path_condition_ = BorderCondition::Healthy;

@@ -23,6 +23,13 @@ std::string read_status_field(const Result<HttpResponse>& response, std::string_
   return field != nullptr && field->is_string() ? std::string(field->get_string()) : default_value;
 }
 
+link::HelloState parse_routing_state(std::string_view name) {
+  const auto* const found = std::ranges::find(link::kHelloStateNames, name);
+  return found == link::kHelloStateNames.end()
+             ? link::HelloState::Down
+             : static_cast<link::HelloState>(found - link::kHelloStateNames.begin());
+}
+
 }  // namespace
 
 EcmpRouter::EcmpRouter(EventLoop& loop, const NetworkNamespace& router,
@@ -42,7 +49,7 @@ EcmpRouter::EcmpRouter(EventLoop& loop, const NetworkNamespace& router,
 bool EcmpRouter::has_all_next_hops() const {
   // The route also uses every border while none is ready, and shrinks when the first one is.
   return next_hops_ && next_hops_->size() == borders_.size() &&
-         next_hops_ == select_next_hops(&BorderProbe::is_ready);
+         next_hops_ == select_next_hops(&BorderProbe::state, link::HelloState::Up);
 }
 
 void EcmpRouter::probe_borders() {
@@ -57,20 +64,20 @@ void EcmpRouter::probe_borders() {
          deadline = get_monotonic_time() + kProbeTimeout](const Result<HttpResponse>& response) {
           border.is_pending = false;
           border.is_silent = !response && get_monotonic_time() >= deadline;
-          const std::string routing = read_status_field(response, "/routing", "down");
           border.is_restarting =
               read_status_field(response, "/condition", "catching_up") == "catching_up";
-          border.is_alive = routing != "down";
-          border.is_ready = routing == "up";
+          border.state = parse_routing_state(read_status_field(response, "/routing", "down"));
           update_route();
         });
   }
 }
 
-std::vector<Ipv4Address> EcmpRouter::select_next_hops(bool BorderProbe::* condition) const {
+template <typename Value>
+std::vector<Ipv4Address> EcmpRouter::select_next_hops(Value BorderProbe::* field,
+                                                      Value value) const {
   std::vector<Ipv4Address> next_hops;
   for (const BorderProbe& border : borders_) {
-    if (border.*condition) {
+    if (border.*field == value) {
       next_hops.push_back(border.uplink_address);
     }
   }
@@ -78,20 +85,21 @@ std::vector<Ipv4Address> EcmpRouter::select_next_hops(bool BorderProbe::* condit
 }
 
 void EcmpRouter::update_route() {
-  std::vector<Ipv4Address> next_hops = select_next_hops(&BorderProbe::is_ready);
-  if (next_hops.empty()) {
-    // A border that asks the router to prefer the others still forwards.
-    next_hops = select_next_hops(&BorderProbe::is_alive);
+  std::vector<Ipv4Address> next_hops;
+  for (const link::HelloState state : link::kRoutedHelloStates) {
+    if (next_hops.empty()) {
+      next_hops = select_next_hops(&BorderProbe::state, state);
+    }
   }
   if (next_hops.empty()) {
     // One large log entry can occupy the control loops of all borders, while they keep forwarding.
-    next_hops = select_next_hops(&BorderProbe::is_silent);
+    next_hops = select_next_hops(&BorderProbe::is_silent, true);
   }
   // A route change can wait over 1 s for the kernel's routing lock, which all namespaces share. A
   // restarting border drops packets as a blackhole route does, and then forwards without that wait.
   const bool awaits_restart =
       next_hops.empty() && next_hops_ &&
-      std::ranges::includes(select_next_hops(&BorderProbe::is_restarting), *next_hops_);
+      std::ranges::includes(select_next_hops(&BorderProbe::is_restarting, true), *next_hops_);
   if (awaits_restart || next_hops == next_hops_) {
     return;
   }

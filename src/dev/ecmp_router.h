@@ -8,6 +8,7 @@
 #include "io/event_loop.h"
 #include "io/http/http.h"
 #include "launcher/cluster_layout.h"
+#include "protocol/link.h"
 
 namespace blocknat::dev {
 
@@ -31,12 +32,12 @@ class EcmpRouter {
     bool is_silent = false;
     /// The border does not answer, or is catching up.
     bool is_restarting = false;
-    bool is_alive = false;
-    bool is_ready = false;
+    link::HelloState state = link::HelloState::Down;
   };
 
   void probe_borders();
-  std::vector<Ipv4Address> select_next_hops(bool BorderProbe::* condition) const;
+  template <typename Value>
+  std::vector<Ipv4Address> select_next_hops(Value BorderProbe::* field, Value value) const;
   void update_route();
 
   const NetworkNamespace& router_;

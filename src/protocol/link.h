@@ -3,9 +3,12 @@
 //   u8 version, u8 kind, u16 payload size, u32 port number (network byte order)
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <boost/endian/conversion.hpp>
 #include <cstdint>
 #include <span>
+#include <string_view>
 
 #include "base/time.h"
 #include "protocol/bundler.h"
@@ -27,17 +30,33 @@ inline constexpr Duration kHelloSuspicionTimeout = 70ms;
 enum class RecordKind : std::uint8_t {
   /// The payload is an IPv4 packet. The port number names the VM; it is 0 on a border's uplink.
   Packet = 1,
-  /// No payload. The port number field holds a HelloState.
+  /// No payload. The port number field holds an index of kHelloStatesByCode.
   Hello = 2,
 };
 
+/// In ascending order of priority. The router uses the borders with the highest state above Down.
 enum class HelloState : std::uint8_t {
   /// Route nothing to this border.
-  Down = 0,
-  /// Route to this border only if none is Up.
-  PreferOthers = 1,
-  Up = 2,
+  Down,
+  /// It reaches no host, no controller and no majority of the borders.
+  Disconnected,
+  /// It cannot reach most hosts, and another border may.
+  PartiallyConnected,
+  /// It can deliver, but is drained or degraded.
+  PreferOthers,
+  Up,
 };
+
+inline constexpr std::array kHelloStatesByCode{HelloState::Down, HelloState::PreferOthers,
+                                               HelloState::Up, HelloState::PartiallyConnected,
+                                               HelloState::Disconnected};
+/// The states in which a border gets traffic, in descending order of priority.
+inline constexpr std::array kRoutedHelloStates{HelloState::Up, HelloState::PreferOthers,
+                                               HelloState::PartiallyConnected,
+                                               HelloState::Disconnected};
+/// The names in a border's /status, indexed by HelloState.
+inline constexpr auto kHelloStateNames = std::to_array<std::string_view>(
+    {"down", "disconnected", "partially_connected", "prefer_others", "up"});
 
 struct Record {
   RecordKind kind = RecordKind::Packet;
@@ -46,9 +65,8 @@ struct Record {
 
   /// For Hello records. An unknown state counts as Down.
   HelloState get_hello_state() const {
-    return port_number <= static_cast<std::uint32_t>(HelloState::Up)
-               ? static_cast<HelloState>(port_number)
-               : HelloState::Down;
+    return port_number < kHelloStatesByCode.size() ? kHelloStatesByCode[port_number]
+                                                   : HelloState::Down;
   }
 };
 
@@ -69,8 +87,9 @@ inline std::uint8_t* append_packet(Bundler& bundler, Endpoint destination,
 }
 
 inline void append_hello(Bundler& bundler, Endpoint destination, HelloState state) {
+  const auto code = std::ranges::find(kHelloStatesByCode, state) - kHelloStatesByCode.begin();
   write_header(bundler.append(destination, kRecordHeaderSize), RecordKind::Hello,
-               static_cast<std::uint32_t>(state), 0);
+               static_cast<std::uint32_t>(code), 0);
 }
 
 /// Iterates over the records of a datagram: `for (Record record; reader.read_record(record);)`.

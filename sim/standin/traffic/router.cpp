@@ -9,7 +9,7 @@ namespace blocknat::sim {
 void Router::update_routes(Duration current_time) {
   std::uint64_t borders = 0;
   for (const Duration timeout : {link::kHelloSuspicionTimeout, link::kHelloTimeout}) {
-    for (const auto state : {link::HelloState::Up, link::HelloState::PreferOthers}) {
+    for (const auto state : link::kRoutedHelloStates) {
       borders = borders != 0 ? borders : find_borders(state, current_time - timeout);
     }
   }

@@ -15,6 +15,16 @@ constexpr std::size_t kPacketSize = kPayloadOffset + sizeof(BfdPacket);
 
 }  // namespace
 
+BfdResponder::Neighbors BfdResponder::make_neighbors(std::uint32_t discriminator_mask) {
+  const auto make_neighbor = [=](Ipv4Address address, link::HelloState minimum_state) {
+    return Neighbor{address, minimum_state, BfdSession(address.get_value() ^ discriminator_mask)};
+  };
+  return {make_neighbor(kForwardingAddress, link::HelloState::Disconnected),
+          make_neighbor(kConnectedAddress, link::HelloState::PartiallyConnected),
+          make_neighbor(kDeliveringAddress, link::HelloState::PreferOthers),
+          make_neighbor(kPreferredAddress, link::HelloState::Up)};
+}
+
 void BfdResponder::handle_packet(std::span<const std::uint8_t> packet, MonotonicTime current_time,
                                  UplinkSink& sink) {
   ParsedPacket parsed;

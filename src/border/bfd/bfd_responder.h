@@ -9,7 +9,7 @@
 
 namespace blocknat::border {
 
-/// Tells the machine's routing daemon whether to announce the public addresses, through two
+/// Tells the machine's routing daemon whether to announce the public addresses, through four
 /// single-hop BFD sessions (RFC 5881) across the TUN device. The forwarding threads carry these
 /// packets, so a border that is killed, paused or hung is withdrawn. Thread-safe and without I/O.
 class BfdResponder {
@@ -22,14 +22,30 @@ class BfdResponder {
   static constexpr Ipv4Address kForwardingAddress{169, 254, 77, 2};
   /// The BFD neighbor that is up while the border also asks for traffic.
   static constexpr Ipv4Address kPreferredAddress{169, 254, 77, 3};
+  /// These subdivide the states in between. A routing daemon without them treats those as equal.
+  static constexpr Ipv4Address kDeliveringAddress{169, 254, 77, 4};
+  static constexpr Ipv4Address kConnectedAddress{169, 254, 77, 5};
 
-  /// Returns whether `packet`, which may be malformed, is addressed to one of the two neighbors.
+  /// A neighbor whose session is up while the border's state is at least `minimum_state`.
+  struct Neighbor {
+    Ipv4Address address;
+    link::HelloState minimum_state;
+    BfdSession session;
+  };
+  using Neighbors = std::array<Neighbor, 4>;
+
+  /// Returns the neighbors in ascending order of `minimum_state`. Each discriminator is the address
+  /// XOR `discriminator_mask`. It is the same in each process, so a restart resets the session at
+  /// once.
+  static Neighbors make_neighbors(std::uint32_t discriminator_mask);
+
+  /// Returns whether `packet`, which may be malformed, is addressed to one of the neighbors.
   static bool is_for_neighbor(std::span<const std::uint8_t> packet) {
     if (packet.size() < sizeof(Ipv4Header)) {
       return false;
     }
     const Ipv4Address destination(view_header<Ipv4Header>(packet.data()).destination.get());
-    return destination == kForwardingAddress || destination == kPreferredAddress;
+    return destination >= kForwardingAddress && destination <= kConnectedAddress;
   }
 
   void handle_packet(std::span<const std::uint8_t> packet, MonotonicTime current_time,
@@ -40,18 +56,10 @@ class BfdResponder {
   bool is_forwarding_session_up() const;
 
  private:
-  struct Neighbor {
-    Ipv4Address address;
-    link::HelloState minimum_state;
-    /// The discriminator is the same in each process, so a restart resets the session at once.
-    BfdSession session{address.get_value()};
-  };
-
   static void send_due_packet(Neighbor& neighbor, MonotonicTime current_time, UplinkSink& sink);
 
   mutable std::mutex mutex_;
-  std::array<Neighbor, 2> neighbors_{{{kForwardingAddress, link::HelloState::PreferOthers},
-                                      {kPreferredAddress, link::HelloState::Up}}};
+  Neighbors neighbors_ = make_neighbors(/*discriminator_mask=*/0);
 };
 
 }  // namespace blocknat::border

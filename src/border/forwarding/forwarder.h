@@ -130,6 +130,8 @@ class Forwarder {
   KeyedRateLimiter unreachable_limiter_{1s};
   Random echo_random_{0};
   MonotonicTime last_echo_time_;
+  /// The consecutive rounds of echoes before which at most half of the hosts had answered.
+  std::uint64_t low_reach_round_count_ = 0;
   std::array<Lookup, kPrefetchCount> lookups_;
   std::array<std::span<std::uint8_t>, kPrefetchCount> accepted_packets_;
   ForwarderCounters counters_;

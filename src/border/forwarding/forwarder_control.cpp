@@ -12,6 +12,11 @@ namespace {
 /// After a round with fewer answers, echoes go to kEchoBurstSize hosts instead of one.
 constexpr std::uint32_t kMinAnsweredPercent = 75;
 constexpr std::size_t kEchoBurstSize = 16;
+/// While most agents are silent, one of this many rounds asks the hosts' kernel programs instead,
+/// which deliver replies without an agent.
+constexpr std::uint64_t kRoundsPerKernelRound = 4;
+/// Early enough for the answers to arrive before the hosts count as unreachable.
+constexpr std::uint64_t kFirstKernelRound = 2;
 /// A border without replies to lose need not wake the few agents of a small region more often.
 constexpr Duration kIdleEchoInterval = 1s;
 constexpr std::size_t kMaxProbeSourceTries = 8;
@@ -27,7 +32,7 @@ bool is_connection_request(std::span<const std::uint8_t> packet, const ParsedPac
 
 void Forwarder::handle_timeout(MonotonicTime current_time) {
   begin_batch(current_time);
-  const std::vector<HostId> silent_host_ids = shared_state_.take_kernel_echo_requests();
+  const std::vector<HostId> silent_host_ids = shared_state_.take_kernel_echo_requests(current_time);
   send_kernel_echoes(silent_host_ids);
   // A host could merge two adjacent echoes (GRO), and its kernel program would return neither.
   send_echoes(/*excluded_host_ids=*/silent_host_ids);
@@ -122,6 +127,10 @@ void Forwarder::send_echoes(std::span<const HostId> excluded_host_ids) {
     return;
   }
   const std::vector<HostId>& host_ids = view_.table->host_underlays.get_keys();
+  low_reach_round_count_ =
+      is_most_hosts(observations.reach_percent) ? 0 : low_reach_round_count_ + 1;
+  const bool is_kernel_round =
+      !is_answered && low_reach_round_count_ % kRoundsPerKernelRound == kFirstKernelRound;
   std::vector<HostId> targets;
   if (is_answered && !host_ids.empty()) {
     targets.push_back(host_ids[echo_random_.draw_below(host_ids.size())]);
@@ -141,10 +150,10 @@ void Forwarder::send_echoes(std::span<const HostId> excluded_host_ids) {
     return;
   }
   last_echo_time_ = current_time_;
-  shared_state_.start_echo_round(static_cast<std::uint32_t>(targets.size()));
+  shared_state_.start_echo_round(static_cast<std::uint32_t>(targets.size()), is_kernel_round);
   for (const HostId host_id : targets) {
     tunnel::append_control(tunnel_bundler_, *view_.table->host_underlays.find_value(host_id),
-                           tunnel::Echo{host_id});
+                           tunnel::Echo{.host_id = host_id, .is_for_kernel = is_kernel_round});
   }
 }
 

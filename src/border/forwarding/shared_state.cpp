@@ -30,20 +30,26 @@ void SharedState::record_probe(const tunnel::Probe& probe) {
   }
 }
 
-void SharedState::start_echo_round(std::uint32_t echo_count) {
+void SharedState::start_echo_round(std::uint32_t echo_count, bool is_kernel_round) {
   const std::scoped_lock lock(mutex_);
-  echo_window_.start_round(echo_count);
+  is_kernel_round_ = is_kernel_round;
+  (is_kernel_round_ ? kernel_echo_window_ : echo_window_).start_round(echo_count);
 }
 
 void SharedState::record_echo(HostId host_id) {
   const std::scoped_lock lock(mutex_);
-  echo_window_.record_answer();
+  // An agent without a kernel program answers a kernel round itself.
+  (is_kernel_round_ ? kernel_echo_window_ : echo_window_).record_answer();
   observations_.last_echo_host_id = host_id;
 }
 
 std::uint32_t SharedState::finish_echo_round() {
   const std::scoped_lock lock(mutex_);
   observations_.reach_percent = echo_window_.get_answered_percent();
+  if (is_most_hosts(observations_.reach_percent)) {
+    kernel_echo_window_ = {};
+  }
+  observations_.kernel_reach_percent = kernel_echo_window_.get_answered_percent();
   return echo_window_.get_answered_percent(1);
 }
 
@@ -61,13 +67,23 @@ void SharedState::request_kernel_echo(HostId host_id) {
   kernel_echo_requests_.insert(host_id);
 }
 
-std::vector<HostId> SharedState::take_kernel_echo_requests() {
-  return take_hosts(kernel_echo_requests_);
+std::vector<HostId> SharedState::take_kernel_echo_requests(MonotonicTime current_time) {
+  std::vector<HostId> host_ids = take_hosts(kernel_echo_requests_);
+  const std::scoped_lock lock(mutex_);
+  erase_if(kernel_echo_deadlines_, [&](const auto& entry) { return current_time >= entry.second; });
+  for (const HostId host_id : host_ids) {
+    kernel_echo_deadlines_[host_id] = current_time + kKernelEchoTimeout;
+  }
+  return host_ids;
 }
 
 void SharedState::record_kernel_echo(HostId host_id) {
   const std::scoped_lock lock(mutex_);
-  forwarding_hosts_.insert(host_id);
+  if (kernel_echo_deadlines_.erase(host_id) != 0) {
+    forwarding_hosts_.insert(host_id);
+  } else {
+    kernel_echo_window_.record_answer();
+  }
 }
 
 std::vector<HostId> SharedState::take_forwarding_hosts() {

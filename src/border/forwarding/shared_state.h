@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <memory>
 #include <mutex>
@@ -44,6 +45,10 @@ struct ForwardingView {
   bool operator==(const ForwardingView&) const = default;
 };
 
+inline bool is_most_hosts(std::uint32_t reach_percent) {
+  return reach_percent > 50;
+}
+
 /// What the forwarders have learned from the agents.
 struct HostObservations {
   /// The latest revision in any probe.
@@ -52,6 +57,9 @@ struct HostObservations {
   std::uint32_t probed_revision_hash = 0;
   /// The percentage of recent echoes that were answered.
   std::uint32_t reach_percent = 0;
+  /// The same for the kernel rounds, which a host answers with or without its agent. It is 0 while
+  /// `reach_percent` shows most hosts.
+  std::uint32_t kernel_reach_percent = 0;
   HostId last_echo_host_id;
 };
 
@@ -65,9 +73,10 @@ class SharedState {
   void refresh_view(ForwardingView& view, std::uint64_t& version) const;
 
   void record_probe(const tunnel::Probe& probe);
-  void start_echo_round(std::uint32_t echo_count);
+  /// The echoes of a kernel round have tunnel::Echo::is_for_kernel.
+  void start_echo_round(std::uint32_t echo_count, bool is_kernel_round = false);
   void record_echo(HostId host_id);
-  /// Updates `reach_percent`, and returns the percentage answered in this round alone.
+  /// Updates both percentages, and returns the one of the last round that was no kernel round.
   std::uint32_t finish_echo_round();
   HostObservations get_observations() const;
   /// Returns the hosts that have sent a probe since the previous call, sorted.
@@ -75,7 +84,7 @@ class SharedState {
 
   /// See tunnel::Echo::is_for_kernel. Each take function returns a sorted list, and clears it.
   void request_kernel_echo(HostId host_id);
-  std::vector<HostId> take_kernel_echo_requests();
+  std::vector<HostId> take_kernel_echo_requests(MonotonicTime current_time);
   void record_kernel_echo(HostId host_id);
   std::vector<HostId> take_forwarding_hosts();
 
@@ -113,6 +122,7 @@ class SharedState {
   /// Fragments of one datagram arrive together, and a short timeout limits the chance of combining
   /// two datagrams with the same ID (RFC 4963).
   static constexpr Duration kReassemblyTimeout = 2s;
+  static constexpr Duration kKernelEchoTimeout = 1s;
 
   std::vector<HostId> take_hosts(boost::unordered_flat_set<HostId>& hosts);
 
@@ -121,8 +131,12 @@ class SharedState {
   ForwardingView view_;
   HostObservations observations_;
   EchoWindow echo_window_;
+  EchoWindow kernel_echo_window_;
+  bool is_kernel_round_ = false;
   boost::unordered_flat_set<HostId> heard_hosts_;
   boost::unordered_flat_set<HostId> kernel_echo_requests_;
+  /// Only the answer to a requested echo keeps a host's leases (S7).
+  boost::unordered_flat_map<HostId, MonotonicTime> kernel_echo_deadlines_;
   boost::unordered_flat_set<HostId> forwarding_hosts_;
   RelayTable relay_table_;
   WitnessMailbox witness_mailbox_;

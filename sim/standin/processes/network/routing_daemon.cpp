@@ -1,6 +1,5 @@
 #include "sim/standin/processes/network/routing_daemon.h"
 
-#include "border/bfd/bfd_responder.h"
 #include "io/socket.h"
 #include "sim/standin/processes/network/run_network.h"
 
@@ -23,8 +22,7 @@ Result<std::unique_ptr<RoutingDaemon>> RoutingDaemon::start(
 
 RoutingDaemon::RoutingDaemon(dev::NetworkNamespace border_namespace)
     : namespace_(std::move(border_namespace)),
-      neighbors_{{{BfdResponder::kForwardingAddress, link::HelloState::PreferOthers},
-                  {BfdResponder::kPreferredAddress, link::HelloState::Up}}} {
+      neighbors_(BfdResponder::make_neighbors(/*discriminator_mask=*/UINT32_MAX)) {
   for (Neighbor& neighbor : neighbors_) {
     neighbor.session.set_enabled(true);
   }
@@ -63,7 +61,7 @@ link::HelloState RoutingDaemon::poll_sessions(MonotonicTime current_time) {
              reinterpret_cast<const sockaddr*>(&destination), sizeof(destination));
     }
     if (neighbor.session.get_state() == border::BfdState::Up) {
-      state = neighbor.announced_state;
+      state = neighbor.minimum_state;
     }
   }
   return state;

@@ -1,16 +1,15 @@
 #pragma once
 
-#include <array>
 #include <future>
 #include <memory>
 
-#include "border/bfd/bfd_session.h"
+#include "border/bfd/bfd_responder.h"
 #include "dev/network_namespace.h"
 #include "protocol/link.h"
 
 namespace blocknat::sim {
 
-/// Stands in for BIRD on a border: it follows the daemon's two BFD sessions, and has a default
+/// Stands in for BIRD on a border: it follows the daemon's BFD sessions, and has a default
 /// route while the router is reachable.
 class RoutingDaemon {
  public:
@@ -24,19 +23,14 @@ class RoutingDaemon {
   [[nodiscard]] Status set_router_reachable(bool is_reachable);
 
  private:
-  struct Neighbor {
-    Ipv4Address address;
-    link::HelloState announced_state;
-    border::BfdSession session{~address.get_value()};
-  };
+  using Neighbor = border::BfdResponder::Neighbor;
 
   explicit RoutingDaemon(dev::NetworkNamespace border_namespace);
   Status open_socket();
 
   dev::NetworkNamespace namespace_;
   FileDescriptor socket_;
-  /// In ascending order of `announced_state`.
-  std::array<Neighbor, 2> neighbors_;
+  border::BfdResponder::Neighbors neighbors_;
   bool has_default_route_ = true;
   std::future<Status> route_change_;
 };

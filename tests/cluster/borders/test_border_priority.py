@@ -1,0 +1,71 @@
+"""During a partition, BIRD routes the replies to the borders that can deliver them."""
+
+import socket
+
+import pytest
+
+from border_checks import connect_nodes, has_condition
+from border_routing import ALL_BORDERS, BIRD, run_bird, wait_for_next_hops
+from dev_cluster import wait_until
+
+pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
+
+HOSTS = [f"host-{index}" for index in range(4)]
+CONTROLLERS = [f"controller-{index}" for index in range(3)]
+
+
+@pytest.fixture
+def bgp_cluster(create_cluster):
+    cluster = create_cluster().start("--borders", len(ALL_BORDERS), "--hosts", len(HOSTS), "--external-routing")
+    with run_bird(cluster):
+        yield cluster
+
+
+def wait_for_path_length(cluster, border_index, expected_length):
+    """Waits until the router's route through the border has that many AS numbers."""
+    def read_path_length():
+        output = cluster.run_in("router", BIRD + "c", "-s", "router.ctl", "show route all 203.0.113.0/24 where "
+                                f"from = 192.0.2.{4 * border_index + 2}", cwd=cluster.directory, check=False).stdout
+        return output.count(" 65001")
+
+    wait_until(lambda: read_path_length() == expected_length,
+               description=f"an AS path of length {expected_length} from border-{border_index}")
+
+
+def test_rack_with_most_controllers_and_one_host_ranks_below_a_drained_border(bgp_cluster):
+    bgp_cluster.run_cli("border", "drain", "border-0")
+    wait_for_path_length(bgp_cluster, 0, 2)
+
+    connect_nodes(bgp_cluster, ["border-1", "border-2", *CONTROLLERS[1:], HOSTS[-1]], "rack")
+
+    for index in [1, 2]:
+        wait_until(lambda: has_condition(bgp_cluster, f"border-{index}", "hosts_unreachable"))
+        wait_for_path_length(bgp_cluster, index, 3)
+    wait_for_next_hops(bgp_cluster, {0})
+
+
+def test_disconnected_border_ranks_last_while_all_agents_and_controllers_are_dead(bgp_cluster):
+    server = bgp_cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(("198.51.100.1", 0))
+    client = bgp_cluster.create_socket("vm-0", socket.SOCK_DGRAM)
+    client.connect(server.getsockname())
+
+    def exchange_datagram():
+        try:
+            client.send(b"request")
+            server.sendto(b"reply", server.recvfrom(100)[1])
+            return client.recv(100) == b"reply"
+        except TimeoutError:
+            return False
+
+    for endpoint in [server, client]:
+        endpoint.settimeout(1)
+    wait_until(exchange_datagram)
+    bgp_cluster.run_cli("dev", "kill", *HOSTS, *CONTROLLERS)
+
+    connect_nodes(bgp_cluster, ["border-2"], "partition")
+
+    wait_for_path_length(bgp_cluster, 2, 4)
+    wait_for_path_length(bgp_cluster, 0, 2)
+    wait_for_next_hops(bgp_cluster, {0, 1})
+    wait_until(exchange_datagram)
