@@ -5,7 +5,7 @@ other hosts' replies was lost for 29 s, or without limit if the rack had half of
 
 **Cause.** A border with few hosts, a controller and no better peer concluded that most hosts were down. Any controller counted, and the better peers were silent.
 
-**Fix.** A silent member counts with the reach that it last reported, or with all hosts if it was never heard. If the hosts were down before it fell silent, it
+**Fix.** A silent member counts with the highest reach of its last 3 s, or with all hosts if it was never heard. If the hosts were down before it fell silent, it
 reported few as well, and nothing changes. [N154](bug-N154-border-priorities.md) ranks the rack below a drained or isolated border.
 
 | Rejected | Why |

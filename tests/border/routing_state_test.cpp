@@ -76,6 +76,16 @@ TEST(RoutingStateTest, RackRanksBelowAnIsolatedOrDrainedBorder) {
   }
 }
 
+TEST(RoutingStateTest, RackGetsNoRepliesAfterLossJustBeforeThePartition) {
+  BorderTier tier(2);
+  set_answered_echo_count(tier, 2);
+  tier.run_for(1s);
+  partition_rack(tier, /*first_rack_index=*/1);
+  tier.run_for(1s);
+
+  EXPECT_THAT(list_next_hops(tier), ElementsAre(0));
+}
+
 TEST(RoutingStateTest, BorderThatRestartsInTheRackGetsNoReplies) {
   BorderTier tier(2);
   partition_rack(tier, /*first_rack_index=*/1);
@@ -124,7 +134,7 @@ TEST(RoutingStateTest, OutageOfAllHostsAndControllersWithdrawsNoBorder) {
 TEST(RoutingStateTest, BordersStayHealthyIfOneFailsAfterMostHosts) {
   BorderTier tier(3);
   set_answered_echo_count(tier, 2);
-  tier.run_for(1s);
+  tier.run_for(4s);
   tier.borders[2].core.reset();
   tier.run_for(1s);
 

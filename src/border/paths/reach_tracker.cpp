@@ -15,7 +15,7 @@ bool may_reach_more_hosts(const Peer& peer, std::uint32_t own_percent, Monotonic
   }
   // A silent member may be on the other side of a partition, with every host that it last reached
   // and that this border does not. Those must outnumber this border's.
-  const std::uint32_t last_percent = peer.boot_id == 0 ? 100 : peer.reach_percent;
+  const std::uint32_t last_percent = peer.boot_id == 0 ? 100 : peer.peak_reach_percent;
   return last_percent >= kMinBetterPercent && last_percent > 2 * own_percent;
 }
 

@@ -12,6 +12,8 @@ constexpr Duration kCatchUpInterval = 50ms;
 constexpr Duration kSnapshotInterval = 500ms;
 /// With a controller, a border waits this long for an entry before it asks a peer.
 constexpr Duration kMaxLagBehindPeers = 100ms;
+/// The start of a partition may lower the reach in a peer's last messages.
+constexpr Duration kPeakReachLifetime = 3s;
 /// Limits the senders that are not members.
 constexpr std::size_t kMaxPeerCount = 1024;
 /// Keeps a malformed token from overflowing a Duration.
@@ -54,6 +56,11 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   peer.is_preferred = message.preferred();
   peer.requests_log = message.requests_log();
   peer.reach_percent = message.reach_percent();
+  if (peer.reach_percent >= peer.peak_reach_percent ||
+      current_time >= peer.peak_reach_time + kPeakReachLifetime) {
+    peer.peak_reach_percent = peer.reach_percent;
+    peer.peak_reach_time = current_time;
+  }
   peer.heard_border_count = message.heard_border_count();
   peer.marker = from_proto(message.marker());
   peer.permit_token = message.permit_token();

@@ -38,6 +38,10 @@ struct Peer {
   bool is_fresh = false;
   MonotonicTime last_receive_time;
 
+  /// The highest `reach_percent` of the last seconds before `last_receive_time`, and its time.
+  std::uint32_t peak_reach_percent = 0;
+  MonotonicTime peak_reach_time;
+
   /// The revision in the first fresh message in which the peer was forwarding.
   std::optional<Revision> confirmed_revision;
 

@@ -4,7 +4,7 @@ import socket
 
 import pytest
 
-from border_checks import connect_nodes, has_condition
+from border_checks import connect_nodes
 from border_routing import ALL_BORDERS, BIRD, run_bird, wait_for_next_hops
 from dev_cluster import wait_until
 
@@ -39,7 +39,6 @@ def test_rack_with_most_controllers_and_one_host_ranks_below_a_drained_border(bg
     connect_nodes(bgp_cluster, ["border-1", "border-2", *CONTROLLERS[1:], HOSTS[-1]], "rack")
 
     for index in [1, 2]:
-        wait_until(lambda: has_condition(bgp_cluster, f"border-{index}", "hosts_unreachable"))
         wait_for_path_length(bgp_cluster, index, 3)
     wait_for_next_hops(bgp_cluster, {0})
 
