@@ -7,7 +7,7 @@
 #include "border/border_condition.h"
 #include "border/forwarding/shared_state.h"
 #include "border/forwarding/table_installer.h"
-#include "border/paths/reach_tracker.h"
+#include "border/reach_tracker.h"
 #include "border/replication/catch_up.h"
 #include "border/replication/controller_tracker.h"
 #include "border/replication/gossip.h"

@@ -1,4 +1,4 @@
-#include "border/paths/reach_tracker.h"
+#include "border/reach_tracker.h"
 
 #include <algorithm>
 
