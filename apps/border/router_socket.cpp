@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "io/socket.h"
 #include "packet/headers.h"
 
 namespace blocknat::border {
@@ -18,9 +19,11 @@ Result<RouterSocket> RouterSocket::open(std::optional<std::uint16_t> destination
   if (!opened.descriptor_.is_valid()) {
     return make_system_error("cannot open a packet socket, which needs CAP_NET_RAW");
   }
+  set_socket_buffer_size(opened.get_descriptor(), SocketBuffer::Send, kBufferSize);
   if (!destination_port) {
     return opened;
   }
+  set_socket_buffer_size(opened.get_descriptor(), SocketBuffer::Receive, kBufferSize);
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS,
                sizeof(Ipv4Header) + offsetof(UdpHeader, destination_port)),

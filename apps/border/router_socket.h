@@ -7,6 +7,7 @@
 #include "apps/border/kernel_routing.h"
 #include "base/result.h"
 #include "io/file_descriptor.h"
+#include "protocol/tunnel.h"
 
 namespace blocknat::border {
 
@@ -25,7 +26,9 @@ class RouterSocket {
 
  private:
   static constexpr std::size_t kBatchSize = 64;
-  static constexpr std::size_t kMaxPacketSize = 64;
+  static constexpr std::size_t kMaxPacketSize = tunnel::AddressProbe::kMaxPacketSize;
+  /// The default has room for fewer than 100 padded probes.
+  static constexpr int kBufferSize = 1 << 20;
 
   FileDescriptor descriptor_;
   std::vector<std::array<std::uint8_t, kMaxPacketSize>> buffers_{kBatchSize};

@@ -113,6 +113,13 @@ class TunUplink final : public Uplink {
     const auto& probe = view_header<LoopedProbe>(packet.data());
     const std::optional<RouterHop> hop =
         select_hop(combine_hashes(probe.ip.source.get(), probe.udp.source_port.get()));
+    std::vector<std::uint8_t> shorter_packet;
+    if (hop && packet.size() > hop->mtu) {
+      tunnel::AddressProbe shorter_probe = parse_looped_probe(packet);
+      shorter_probe.packet_size = static_cast<std::uint16_t>(hop->mtu);
+      shorter_packet = build_looped_probe(shorter_probe, Ipv4Address(probe.ip.source.get()));
+      packet = shorter_packet;
+    }
     if (!hop || !router_socket_->send_packet(*hop, packet)) {
       ++loop_error_count_;
     }

@@ -37,6 +37,9 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       addresses_(combine_hashes(options.seed, 7)),
       reply_paths_(combine_hashes(options.seed, 9)),
       partial_losses_(combine_hashes(options.seed, 10)),
+      probe_packet_size_(static_cast<std::uint16_t>(
+          std::min<std::uint32_t>({options.translator.tunnel_mtu, options.translator.vm_mtu,
+                                   tunnel::AddressProbe::kMaxPacketSize}))),
       egress_(combine_hashes(options.seed, 8)) {
   session_.handle_close(current_time);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
@@ -501,7 +504,9 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   }
   const PartialLossMonitor::Actions actions =
       partial_losses_.handle_heartbeat(heartbeat, current_time);
-  for (const tunnel::AddressProbe& probe : actions.probes) {
+  const std::uint16_t packet_size = borders.can_pad_probes() ? probe_packet_size_ : 0;
+  for (tunnel::AddressProbe probe : actions.probes) {
+    probe.packet_size = packet_size;
     borders.send_address_probe(probe);
   }
   for (const auto& [address, duration] : actions.losses) {

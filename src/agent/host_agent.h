@@ -164,6 +164,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   AddressMonitor addresses_;
   ReplyPathMonitor reply_paths_;
   PartialLossMonitor partial_losses_;
+  /// Of its probes: the largest reply that should arrive without fragmentation.
+  std::uint16_t probe_packet_size_;
   DirectEgress egress_;
   Witness witness_;
   UsageReporter usage_;

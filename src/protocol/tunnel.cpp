@@ -14,6 +14,9 @@ constexpr std::uint32_t kUplinkIdleFlag = 16;
 constexpr std::uint32_t kUplinkOutageFlag = 32;
 constexpr std::uint32_t kLacksRouterHopFlag = 64;
 constexpr std::uint32_t kRecentDropsFlag = 128;
+constexpr std::uint32_t kAcceptsPaddedProbesFlag = 256;
+constexpr std::uint32_t kPaddedFlag = 512;
+constexpr std::uint32_t kPacketSizeShift = 16;
 
 /// The layout of every control frame.
 struct ControlFrame {
@@ -30,12 +33,20 @@ struct ControlFrame {
   /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
   /// the count and port of a BorderMember, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
-  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash.
+  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash. In an
+  /// AddressProbe, the high half is the packet size.
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
 
   LogPosition get_revision() const { return {revision_epoch, revision_sequence}; }
+  /// Includes the padding.
+  std::size_t get_size() const {
+    return kind == FrameKind::AddressProbe && (flags & kPaddedFlag) != 0
+               ? std::max<std::size_t>(kDataHeaderSize + (flags >> kPacketSizeShift),
+                                       kControlFrameSize)
+               : kControlFrameSize;
+  }
 };
 static_assert(sizeof(ControlFrame) == kControlFrameSize);
 
@@ -43,7 +54,10 @@ void append_frame(Bundler& bundler, Endpoint destination, LogPosition revision,
                   ControlFrame frame) {
   frame.revision_epoch = revision.epoch;
   frame.revision_sequence = revision.sequence;
-  std::memcpy(bundler.append(destination, sizeof frame), &frame, sizeof frame);
+  const std::size_t size = frame.get_size();
+  std::uint8_t* bytes = bundler.append(destination, size);
+  std::memcpy(bytes, &frame, sizeof frame);
+  std::fill(bytes + sizeof frame, bytes + size, 0);
 }
 
 ControlFrame load_frame(std::span<const std::uint8_t> bytes) {
@@ -75,7 +89,8 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
                 (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0) |
                 (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
                 (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
-                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0)});
+                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) |
+                (reply.drops_padded_probes ? 0 : kAcceptsPaddedProbesFlag)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -113,7 +128,9 @@ void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& 
                 .host_id = probe.host_id.get_value(),
                 .identifier = probe.token,
                 .argument = probe.public_address.get_value(),
-                .flags = probe.has_recent_drops ? kRecentDropsFlag : 0});
+                .flags = (probe.has_recent_drops ? kRecentDropsFlag : 0) |
+                         (probe.is_padded ? kPaddedFlag : 0) |
+                         std::uint32_t{probe.packet_size} << kPacketSizeShift});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const WitnessQuery& query) {
@@ -188,7 +205,8 @@ ProbeReply Frame::get_probe_reply() const {
           .membership_digest = static_cast<std::uint32_t>(frame.identifier >> 32U),
           .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
           .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
-          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0};
+          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
+          .drops_padded_probes = (frame.flags & kAcceptsPaddedProbesFlag) == 0};
 }
 
 Fenced Frame::get_fenced() const {
@@ -211,8 +229,13 @@ BorderNotice Frame::get_border_notice() const {
 
 AddressProbe Frame::get_address_probe() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(), Ipv4Address(frame.argument), frame.identifier,
-          (frame.flags & kRecentDropsFlag) != 0, frame.get_revision()};
+  return {get_host_id(),
+          Ipv4Address(frame.argument),
+          frame.identifier,
+          (frame.flags & kRecentDropsFlag) != 0,
+          frame.get_revision(),
+          static_cast<std::uint16_t>(frame.flags >> kPacketSizeShift),
+          (frame.flags & kPaddedFlag) != 0};
 }
 
 WitnessQuery Frame::get_witness_query() const {
@@ -254,13 +277,14 @@ EgressPermit Frame::get_egress_permit() const {
   return {get_host_id(), frame.identifier, Ipv4Address(frame.argument)};
 }
 
-bool FrameReader::has_control_header() const {
+std::size_t FrameReader::get_control_frame_size() const {
   if (remaining_.size() < kControlFrameSize) {
-    return false;
+    return 0;
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
-  return header.is_valid() && header.kind >= FrameKind::Probe &&
-         header.kind <= FrameKind::EgressPermit;
+  const bool is_valid = header.is_valid() && header.kind >= FrameKind::Probe &&
+                        header.kind <= FrameKind::EgressPermit;
+  return is_valid ? load_frame(remaining_).get_size() : 0;
 }
 
 }  // namespace blocknat::tunnel

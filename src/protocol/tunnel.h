@@ -1,6 +1,6 @@
 // The tunnel between agents and borders. A datagram is one Geneve frame, or a bundle: several
 // frames back to back. A data frame ends where its IPv4 packet ends. A control frame has the
-// Geneve O bit, one option and no payload.
+// Geneve O bit, one option and no payload, except for the padding of an AddressProbe.
 #pragma once
 
 #include <cstdint>
@@ -52,6 +52,8 @@ struct ProbeReply {
   bool suspects_uplink_outage = false;
   /// Address probes are on, but the border has no Ethernet next hop to which it could send them.
   bool lacks_router_hop = false;
+  /// The border is of an earlier release, which drops a looped probe with a `packet_size`.
+  bool drops_padded_probes = false;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -103,6 +105,7 @@ struct BorderNotice {
 struct AddressProbe {
   /// These bits of `token` select the packet's source address and port, and so its path.
   static constexpr std::uint64_t kPathMask = 0xffff;
+  static constexpr std::uint16_t kMaxPacketSize = 1500;
 
   HostId host_id;
   Ipv4Address public_address;
@@ -112,6 +115,10 @@ struct AddressProbe {
   bool has_recent_drops = false;
   /// In an answer: the revision of the border's installed table, or 0 as in earlier releases.
   LogPosition revision;
+  /// The size to which the packet is padded, or 0 for the smallest packet.
+  std::uint16_t packet_size = 0;
+  /// In an answer: the frame is as large as a data frame with a packet of `packet_size`.
+  bool is_padded = false;
 
   bool operator==(const AddressProbe&) const = default;
 };
@@ -280,13 +287,13 @@ class FrameReader {
       return 0;
     }
     if (!reinterpret_cast<const DataHeader*>(remaining_.data())->is_valid()) [[unlikely]] {
-      return has_control_header() ? kControlFrameSize : 0;
+      return get_control_frame_size();
     }
     const std::size_t packet_size =
         std::size_t{remaining_[kDataHeaderSize + 2]} << 8U | remaining_[kDataHeaderSize + 3];
     return packet_size < kMinPacketSize ? 0 : kDataHeaderSize + packet_size;
   }
-  bool has_control_header() const;
+  std::size_t get_control_frame_size() const;
 
   std::span<std::uint8_t> remaining_;
 };

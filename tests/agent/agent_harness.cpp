@@ -225,7 +225,7 @@ void AgentHarness::answer_pending_messages() {
     const Endpoint border = router_next_hops.empty()
                                 ? Endpoint{}
                                 : router_next_hops[(probe.token >> 8U) % router_next_hops.size()];
-    if (border_replies.contains(border)) {
+    if (border_replies.contains(border) && probe.packet_size <= max_probe_size) {
       deliver_frames([&](Bundler& bundler) { tunnel::append_control(bundler, border, probe); });
     }
   }

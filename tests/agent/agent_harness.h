@@ -78,6 +78,8 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   Duration probe_delay{};
   /// The borders over which the router spreads address probes. A silent one loses its share.
   std::vector<Endpoint> router_next_hops;
+  /// Address probes with a larger `packet_size` are lost.
+  std::size_t max_probe_size = SIZE_MAX;
 
   std::vector<proto::AgentReport> reports;
   std::vector<TunneledPacket> tunneled_packets;

@@ -94,6 +94,25 @@ TEST_F(ReplyPathTest, HoldWaitsWhileTheRouterLosesTheShareOfAHealthyBorder) {
   EXPECT_FALSE(has_record());
 }
 
+TEST_F(ReplyPathTest, HoldWaitsWhileLargePacketsAreLost) {
+  start_with_flow();
+  max_probe_size = 1400;
+  advance_time(600s);
+  EXPECT_TRUE(has_record());
+
+  max_probe_size = SIZE_MAX;
+  advance_time(kHoldDuration + 15s);
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(ReplyPathTest, HoldEndsOnTimeIfOneBorderDropsPaddedProbes) {
+  border_replies.at(kFailedBorder).drops_padded_probes = true;
+  max_probe_size = 0;
+  start_with_flow();
+  advance_time(kHoldDuration + 1500ms);
+  EXPECT_FALSE(has_record());
+}
+
 TEST_F(ReplyPathTest, OccasionalProbeLossDelaysNoHold) {
   start_with_lease();
   advance_time(3s);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "packet/headers.h"
 #include "protocol/tunnel.h"
@@ -16,6 +17,7 @@ inline constexpr std::uint64_t kProbePortCount = 256;
 inline constexpr std::uint64_t kProbeSourceCount = 256;
 static_assert(kProbePortCount * kProbeSourceCount == tunnel::AddressProbe::kPathMask + 1);
 
+/// Padding may follow.
 struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
   struct BLOCKNAT_WIRE_LAYOUT Payload {
     BigEndian<std::uint32_t> host_id;
@@ -29,20 +31,19 @@ struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
 
 /// `packet` may be malformed.
 inline bool is_looped_probe(std::span<const std::uint8_t> packet) {
-  if (packet.size() != sizeof(LoopedProbe)) [[likely]] {
+  if (packet.size() < sizeof(LoopedProbe) || packet.size() > tunnel::AddressProbe::kMaxPacketSize) {
     return false;
   }
   const auto& probe = view_header<LoopedProbe>(packet.data());
-  return probe.ip.version_and_length == kIpv4WithoutOptions && !probe.ip.is_fragment() &&
-         probe.ip.protocol == IpProtocol::Udp &&
-         probe.udp.destination_port.get() == kLoopedProbePort &&
-         probe.udp.source_port.get() < kLoopedProbePort;
+  return probe.udp.destination_port.get() == kLoopedProbePort &&
+         probe.ip.version_and_length == kIpv4WithoutOptions && !probe.ip.is_fragment() &&
+         probe.ip.protocol == IpProtocol::Udp && probe.udp.source_port.get() < kLoopedProbePort;
 }
 
-std::array<std::uint8_t, sizeof(LoopedProbe)> build_looped_probe(const tunnel::AddressProbe& probe,
-                                                                 Ipv4Address source);
+/// A padded packet has no DF flag, so it also passes a router with a lower MTU.
+std::vector<std::uint8_t> build_looped_probe(const tunnel::AddressProbe& probe, Ipv4Address source);
 
-/// Requires is_looped_probe(packet).
+/// Returns the answer, which is padded if `packet` is. Requires is_looped_probe(packet).
 tunnel::AddressProbe parse_looped_probe(std::span<const std::uint8_t> packet);
 
 }  // namespace blocknat::border

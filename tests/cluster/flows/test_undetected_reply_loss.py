@@ -107,15 +107,13 @@ def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
     assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
 
 
-@mark_known_bug("N152", "the loss of large replies alone counts as silence", is_race=True)
 def test_router_drops_only_large_packets(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 1, "oifname border0 meta length > 1000 drop", 1200)
-    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
-@mark_known_bug("N174", "loss in the underlay on one path, or of large packets, counts as silence", is_race=True)
 @pytest.mark.parametrize("match", ["udp sport & 1 == 0", "ip length > 1500"], ids=["path", "mtu"])
 def test_underlay_drops_some_tunnel_packets(create_cluster, tmp_path, match):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 2, f"udp dport 6081 {match} drop", 1472,
                                        namespace="underlay")
-    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
