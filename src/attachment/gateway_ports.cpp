@@ -187,7 +187,12 @@ void GatewayPorts::apply_rules(std::vector<GatewayConnection> connections,
   if (has_rule_error() && get_monotonic_time() < retry_time_) {
     return;
   }
-  if (const Status status = run_script({"nft", "-f"}, rules.script); !status) {
+  // With the same connections, the chains are wrong, and only a replacement removes a surplus one.
+  const bool is_updated = !rules.update_script.empty() && policy.get_own_chain_count() != 0 &&
+                          connections != connections_ &&
+                          run_script({"nft", "-f"}, rules.update_script);
+  if (const Status status = is_updated ? Status() : run_script({"nft", "-f"}, rules.script);
+      !status) {
     ++failure_count_;
     rule_error_ = {status.error().message.substr(0, status.error().message.find('\n'))};
     retry_time_ = get_monotonic_time() + kRuleRetryInterval;

@@ -40,6 +40,15 @@ constexpr std::string_view kBridgeTable = R"(table bridge {0} {{
 }}
 )";
 
+constexpr std::string_view kBridgeTableFlush = R"(flush table bridge {0}
+flush set bridge {0} gateway_ports
+flush set bridge {0} port_pairs
+flush map bridge {0} transit_destinations
+flush map bridge {0} transit_sources
+flush map bridge {0} gateway_addresses
+flush set bridge {0} nat_destinations
+)";
+
 // A hook is bound to a name, which another interface can get, so each rule also checks the index.
 constexpr std::string_view kNetdevRequestChain = R"(table netdev {0} {{
   chain from_vm_{1} {{
@@ -76,6 +85,11 @@ std::string format_bridge_table(const std::vector<GatewayConnection>& connection
       format_elements("{vm} . {gateway}, {vm} . {transit}, "));
 }
 
+// Declaring a table first makes its deletion succeed if it does not exist.
+std::string format_table_deletion(std::string_view family) {
+  return fmt::format("table {0} {1}\ndelete table {0} {1}\n", family, kRuleTableName);
+}
+
 }  // namespace
 
 MacAddress get_transit_mac_address(unsigned port_index) {
@@ -86,10 +100,7 @@ MacAddress get_transit_mac_address(unsigned port_index) {
 
 GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections) {
   GatewayRules rules;
-  // Declaring a table first makes its deletion succeed if it does not exist.
-  for (const char* family : {"bridge", "netdev"}) {
-    rules.script += fmt::format("table {0} {1}\ndelete table {0} {1}\n", family, kRuleTableName);
-  }
+  rules.script = format_table_deletion("netdev");
   std::vector<GatewayConnection> bridged;
   for (const GatewayConnection& connection : connections) {
     if (connection.is_bridged) {
@@ -111,7 +122,9 @@ GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections
   if (!bridged.empty()) {
     rules.script += format_bridge_table(bridged);
     rules.chain_count += 2;
+    rules.update_script = fmt::format(kBridgeTableFlush, kRuleTableName) + rules.script;
   }
+  rules.script.insert(0, format_table_deletion("bridge"));
   return rules;
 }
 

@@ -35,6 +35,10 @@ MacAddress get_transit_mac_address(unsigned port_index);
 struct GatewayRules {
   /// For `nft -f`. It replaces the agent's tables in one transaction.
   std::string script;
+  /// Has the same result, and fails unless the bridge table exists with its sets. It keeps that
+  /// table's hooks, because a frame that passes one old and one new hook is dropped. It is empty
+  /// without a bridged connection.
+  std::string update_script;
   std::size_t chain_count = 0;
 };
 

@@ -230,6 +230,25 @@ def test_stateful_security_group_sees_both_directions_and_survives_reloads(clust
     wait_until(lambda: not vm.run_on_host("nft list tables"), description="the agent to delete its table")
 
 
+def test_new_vm_keeps_the_hooks_of_the_agents_bridge_table(cluster, create_vm):
+    """A frame that passes one hook of the previous table and one of the next is dropped."""
+    def list_objects(kind):
+        output = cluster.run_in("host-0", *"nft --json list table bridge blocknat".split()).stdout
+        return [entry[kind] for entry in json.loads(output)["nftables"] if kind in entry]
+
+    vm = create_vm("br0")
+    vm.run_on_host(make_nft_command("bridge", "forward", "udp dport 1"))
+    wait_for_path(cluster, "gateway_port")
+    tables, rule_count = list_objects("table"), len(list_objects("rule"))
+
+    other_vm = create_vm("br0")
+    wait_for_path(cluster, "gateway_port", vm_count=2)
+
+    assert (list_objects("table"), len(list_objects("rule"))) == (tables, rule_count)
+    for name in vm.name, other_vm.name:
+        wait_for_guest(cluster, name)
+
+
 @pytest.mark.parametrize("bridge", [None, "br0"])
 def test_rules_apply_and_flows_continue_across_a_crash_of_the_agent(cluster, create_vm, bridge):
     vm = create_vm(bridge)
