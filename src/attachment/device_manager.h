@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 #include <map>
@@ -85,6 +86,11 @@ class DeviceManager {
   /// Returns true unless has_checked_interfaces does, and for a limited time while a new gateway
   /// port does not forward.
   bool is_opening_interfaces() const;
+  /// Returns whether packets wait for a guest's pin or identity. export_devices omits those.
+  bool has_held_packets() const {
+    return std::ranges::any_of(
+        devices_, [](const auto& entry) { return !entry.second->held_packets.empty(); });
+  }
   std::size_t discard_queued();
   /// Returns why the VM's interface carries no packets, or an empty string.
   std::string get_error(VmId vm_id) const;

@@ -49,8 +49,15 @@ bool has_foreign_programs(const Link& link, Hook hook, const fastpath::PinDirect
 }
 
 bool has_foreign_filters(const Link& link, std::uint32_t direction) {
-  const auto names = list_tc_filters(link.index, direction);
-  return !names || !std::ranges::all_of(*names, is_own_program);
+  const auto filters = list_tc_filters(link.index, direction);
+  return !filters || !std::ranges::all_of(*filters, is_own_program, &TcFilter::name);
+}
+
+bool has_foreign_redirects(const Link& link, std::uint32_t direction) {
+  const auto filters = list_tc_filters(link.index, direction);
+  return !filters || std::ranges::any_of(*filters, [](const TcFilter& filter) {
+    return filter.may_redirect && !is_own_program(filter.name);
+  });
 }
 
 bool is_attached_to(const NetfilterChain& chain, const Link& link) {
@@ -129,12 +136,12 @@ InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::Pi
   return policy;
 }
 
-bool HostPolicy::has_tc_filters(const Link& link) const {
+bool HostPolicy::has_tc_redirects(const Link& link) const {
   return std::ranges::any_of(
       get_disciplines(link.index), [&](const QueueingDiscipline& discipline) {
         return discipline.parent == TC_H_INGRESS &&
-               (has_foreign_filters(link, TC_H_MIN_INGRESS) ||
-                (discipline.kind == "clsact" && has_foreign_filters(link, TC_H_MIN_EGRESS)));
+               (has_foreign_redirects(link, TC_H_MIN_INGRESS) ||
+                (discipline.kind == "clsact" && has_foreign_redirects(link, TC_H_MIN_EGRESS)));
       });
 }
 

@@ -53,9 +53,10 @@ auto make_forwarding_error(const proto::Vm& vm) {
 /// Returns the interface's first qdisc that can delay packets, or null. A TAP never stops its
 /// queue, so no other qdisc has a lasting backlog.
 const QueueingDiscipline* find_shaper(const Link& link, const HostPolicy& policy) {
-  constexpr auto kWorkConservingKinds =
-      std::to_array<std::string_view>({"bfifo", "codel", "fq_codel", "mq", "multiq", "noqueue",
-                                       "pfifo", "pfifo_fast", "pfifo_head_drop", "prio", "sfq"});
+  constexpr auto kWorkConservingKinds = std::to_array<std::string_view>(
+      {"bfifo", "choke", "codel",  "drr",     "ets",   "fq_codel",   "fq_pie",          "gred",
+       "hhf",   "mq",    "multiq", "noqueue", "pfifo", "pfifo_fast", "pfifo_head_drop", "pie",
+       "prio",  "qfq",   "red",    "sfb",     "sfq",   "skbprio"});
   for (const QueueingDiscipline& discipline : policy.get_disciplines(link.index)) {
     if (discipline.parent != TC_H_INGRESS && discipline.handle != 0 &&
         std::ranges::count(kWorkConservingKinds, discipline.kind) == 0) {
@@ -66,7 +67,7 @@ const QueueingDiscipline* find_shaper(const Link& link, const HostPolicy& policy
 }
 
 /// A qdisc's backlog can outlast the process on a persistent TAP, and nothing after the qdisc can
-/// check the guest (P1). Any tc filter of the TAP may redirect to any IFB.
+/// check the guest (P1). Any redirect of the TAP may lead to any IFB.
 Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const LinkTable& links,
                            const HostPolicy& policy) {
   if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
@@ -83,11 +84,10 @@ Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const Li
   }
   for (const auto& [index, link] : links.get_links()) {
     if (link.kind == "ifb" && find_shaper(link, policy) != nullptr &&
-        policy.has_tc_filters(guest_link)) {
+        policy.has_tc_redirects(guest_link)) {
       return make_error(
-          "the persistent TAP {} has a tc filter, and a backlog in the IFB {} could pass to its "
-          "next "
-          "process; let the guest's process create the TAP",
+          "the persistent TAP {} has a tc filter that can redirect, and a backlog in the IFB {} "
+          "could pass to its next process; let the guest's process create the TAP",
           guest_link.name, link.name);
     }
   }

@@ -19,6 +19,12 @@ std::uint32_t read_big_endian(const nlattr* attribute) {
   return convert_byte_order(read_value<std::uint32_t>(attribute));
 }
 
+/// Finds the kind of a filter or of its actions, which each classifier lists in another attribute.
+bool contains_text(const nlmsghdr* message, std::string_view text) {
+  return std::string_view(reinterpret_cast<const char*>(message), message->nlmsg_len).find(text) !=
+         std::string_view::npos;
+}
+
 void add_chain(const nlmsghdr* message, std::vector<NetfilterChain>& chains) {
   const auto find = [&](std::uint16_t type) { return find_attribute<nfgenmsg>(message, type); };
   const nlattr* hook = find(NFTA_CHAIN_HOOK);
@@ -59,26 +65,26 @@ Result<std::vector<QueueingDiscipline>> list_queueing_disciplines() {
   return disciplines;
 }
 
-Result<std::vector<std::string>> list_tc_filters(unsigned interface_index,
-                                                 std::uint32_t direction) {
-  std::vector<std::string> names;
+Result<std::vector<TcFilter>> list_tc_filters(unsigned interface_index, std::uint32_t direction) {
+  std::vector<TcFilter> filters;
   const auto add_filter = [&](const nlmsghdr* message) {
     // A message without a handle only introduces the filters of one priority.
     if (get_body<tcmsg>(message).tcm_handle != 0) {
       const std::string kind = read_string(find_attribute<tcmsg>(message, TCA_KIND));
       const nlattr* options = find_attribute<tcmsg>(message, TCA_OPTIONS);
-      names.push_back(kind == "bpf" ? read_string(find_nested_attribute(options, TCA_BPF_NAME))
-                                    : kind);
+      filters.push_back(
+          {.name = kind == "bpf" ? read_string(find_nested_attribute(options, TCA_BPF_NAME)) : kind,
+           .may_redirect = contains_text(message, "bpf") || contains_text(message, "mirred")});
     }
     return true;
   };
   RoutingRequest request(RTM_GETTFILTER, NLM_F_DUMP,
                          tcmsg{.tcm_ifindex = static_cast<int>(interface_index),
                                .tcm_parent = TC_H_MAKE(TC_H_CLSACT, direction)});
-  if (!request.execute_dump(add_filter, [&] { names.clear(); })) {
+  if (!request.execute_dump(add_filter, [&] { filters.clear(); })) {
     return make_system_error("cannot list the tc filters of interface_index={}", interface_index);
   }
-  return names;
+  return filters;
 }
 
 Result<std::vector<NetfilterChain>> list_netfilter_chains() {

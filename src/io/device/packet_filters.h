@@ -19,9 +19,16 @@ struct QueueingDiscipline {
 
 Result<std::vector<QueueingDiscipline>> list_queueing_disciplines();
 
-/// Returns the names of the BPF programs, and the kinds of the other tc filters, of an interface's
-/// ingress or clsact qdisc. `direction` is TC_H_MIN_INGRESS or TC_H_MIN_EGRESS.
-Result<std::vector<std::string>> list_tc_filters(unsigned interface_index, std::uint32_t direction);
+struct TcFilter {
+  /// The name of a BPF program, or the kind of another filter.
+  std::string name;
+  /// False if the filter has neither a BPF program nor a mirred action.
+  bool may_redirect = false;
+};
+
+/// Returns the filters of an interface's ingress or clsact qdisc. `direction` is TC_H_MIN_INGRESS
+/// or TC_H_MIN_EGRESS.
+Result<std::vector<TcFilter>> list_tc_filters(unsigned interface_index, std::uint32_t direction);
 
 /// An nftables base chain that has a rule or the policy "drop".
 struct NetfilterChain {

@@ -224,6 +224,26 @@ def test_guest_of_the_agents_tap_has_no_flow_before_its_bridge_entry_is_static(c
     wait_for_fast_path(cluster, flow.passes_both)
 
 
+@on_one_path
+def test_reload_waits_for_the_held_request_of_a_new_guest(cluster, create_guest):
+    guest = declare_own_tap(cluster, create_guest)
+
+    def passes_held_request(mac_address):
+        guest.open_flow()
+        agent_pid = cluster.get_nodes()["host-0"]["pid"]
+        flow = guest.create_flow()
+        attachment_count = count_attachments(cluster)
+        guest.namespace.run_script(f"ip link set eth0 address {mac_address}")
+        flow.passes_request(timeout=0.1)  # A new station's first packet starts a hold of 1 s.
+        flow.client.sendto(b"held request", flow.server.getsockname())
+        os.kill(agent_pid, signal.SIGHUP)
+        wait_until(lambda: count_attachments(cluster) > attachment_count)
+        return receive_token(flow.server, b"held request", timeout=3)
+
+    # An agent that stalls for 1 s discards its queued packets.
+    assert any(passes_held_request(f"02:00:00:00:01:0{index}") for index in range(4))
+
+
 def test_no_reply_follows_the_guests_port_of_a_paused_agent_to_its_successor(cluster, create_guest):
     flow = declare_own_tap(cluster, create_guest).open_flow()
 
@@ -564,6 +584,19 @@ def test_requests_in_an_ifb_open_no_flow_for_the_next_process(cluster):
             flow.public_endpoint = receive_token(flow.server, b"request", timeout=0.03) or flow.public_endpoint
         assert not flow.passes_reply(tap)
     wait_until(lambda: "a backlog in the IFB shaper" in cluster.run_cli("diagnose", "vm", "web", check=False).stdout)
+
+
+@on_one_path
+def test_persistent_tap_whose_filter_cannot_redirect_keeps_the_nat_beside_a_shaped_ifb(cluster):
+    cluster.run_in("host-0", "sh", "-ec", f"""
+        ip link add shaper up type ifb; tc qdisc add dev shaper root tbf rate 8kbit burst 2kb limit 1mb
+        ip tuntap add {INTERFACE} mode tap; ip link set {INTERFACE} up; tc qdisc add dev {INTERFACE} ingress
+        tc filter add dev {INTERFACE} ingress u32 match ip dport 25 0xffff flowid 1:1""")
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    cluster.has_fast_path = False
+
+    with open_tap(cluster) as tap:
+        TapFlow(cluster, tap)
 
 
 @pytest.mark.parametrize("interface", [INTERFACE, "veth0"])
