@@ -7,6 +7,7 @@ import bisect
 import itertools
 
 from audit.capture import ACK, RST, SYN
+from audit.lease_checks import MAX_CONVERGENCE_TIME, find_revocation_times
 from audit.payload import CONTROL_CLIENT, Kind, Mode
 from audit.record import Binding, get_duration_outside, group_by
 from audit.region import ADDRESSES, IDLE_TIMEOUT, QUARANTINE, REUSE_DELAY
@@ -117,7 +118,11 @@ def check_sources(record, statistics):
 
 
 def check_address_moves(record, statistics):
-    """An address serves another gateway only after every flow and hold of the previous one has expired."""
+    """An address serves another gateway only after every flow and hold of the previous one has expired, or was fenced.
+
+    check_block_reuse and check_lease_ends cover the fenced blocks.
+    """
+    revocation_times = find_revocation_times(record)
     for address, bindings in group_by(record.bindings, lambda binding: binding.endpoint[0]).items():
         expiry_times = {}  # By gateway.
         for binding in bindings:
@@ -126,7 +131,11 @@ def check_address_moves(record, statistics):
                 statistics["address_moves"] += 1
                 if (remaining := expiry_times.pop(previous) - binding.first_arrival) > 0:
                     yield binding.first_arrival, f"{gateway} used {address} of {previous} {remaining:.3f}s early"
-            expiry_times[gateway] = max(expiry_times.get(gateway, 0), binding.get_expiry_time())
+            expiry_time = binding.get_expiry_time()
+            if any(binding.first_arrival < time < expiry_time + MAX_CONVERGENCE_TIME
+                   for time in revocation_times[binding.endpoint]):
+                expiry_time = binding.last_departure
+            expiry_times[gateway] = max(expiry_times.get(gateway, 0), expiry_time)
 
 
 def check_tuple_reuse(record, statistics):

@@ -72,6 +72,17 @@ def list_revoked_leases(record):
             if lease.state in ("fencing", "quarantined")}
 
 
+def find_revocation_times(record):
+    """Returns {public endpoint: the times at which a controller first showed its block as fencing or quarantined}."""
+    times = collections.defaultdict(list)
+    for event in record.get_events("leases"):
+        for lease in (Lease(*row) for row in event.added):
+            if lease.state in ("fencing", "quarantined"):
+                for port in range(lease.first_port, lease.first_port + lease.port_count):
+                    times[lease.address, port].append(event.end)
+    return times
+
+
 def check_block_reuse(record, statistics):
     """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired.
 
@@ -148,13 +159,21 @@ def find_lease_ends(record):
     """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first.
 
     It omits a lease that another one for the same VMs replaced: a VM may get its own block back at once.
+    If the address moves, a fenced lease continues as a quarantine with the ID 0, and ends with that.
     """
     ends, replaced_leases = {}, set()
     for node in CONTROLLERS:
+        moved_leases = {}  # By address, first port and port count.
         for previous, current in itertools.pairwise(record.snapshots[node]):
             removed, added = previous.leases - current.leases, current.leases - previous.leases
             changed_ids = {lease.id for lease in added}
-            for lease in (lease._replace(state="free") for lease in removed if lease.id not in {0, *changed_ids}):
+            ended_leases = [lease._replace(state="free") for lease in removed if lease.id not in {0, *changed_ids}]
+            ended_leases += [moved_leases.pop(lease[1:4]) for lease in removed
+                             if lease.id == 0 and lease[1:4] in moved_leases]
+            for lease in ended_leases:
+                if any(other.id == 0 and other[1:4] == lease[1:4] for other in added):
+                    moved_leases[lease[1:4]] = lease
+                    continue
                 if any(other[1:5] == lease[1:5] and has_same_owner(record, lease, other, current.end)
                        for other in added):
                     replaced_leases.add(lease)

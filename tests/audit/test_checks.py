@@ -44,6 +44,11 @@ VIOLATIONS = {
         "assignment", client=1, field="address", value=ADDRESSES["blog"], start=98, end=99)),
     "address_of_two_gateways": ("check_address_moves", lambda builder: builder.add_event(
         "client", client=2, gateway="blog")),
+    "address_of_two_gateways_despite_a_fence": ("check_address_moves", lambda builder: builder.add_flow(
+        1, 2002, 1026, 103.1, request_count=20).add_address_move(104.1)),
+    "address_moves_during_a_hold_in_another_block": ("check_address_moves", lambda builder: builder.add_address_move(
+        103.5)),
+    "short_quarantine_of_a_moved_block": ("check_lease_ends", lambda builder: builder.add_address_move(104.1, 106.8)),
     "tuple_of_a_live_flow": ("check_tuple_reuse", lambda builder: builder.add_flow(1, 2002, 1024, 101.9)),
     "tuple_of_a_rebooted_host": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9).add_event(
         "dead_node", node="host-1", clients=[1], start=100.5, end=101)),
@@ -271,6 +276,7 @@ PERMITTED_CHANGES = {
     "reply_sent_before_the_fence": lambda builder: builder.add_fence().add_late_replies(104.6, (104, 1024)),
     "reply_after_the_last_poll_of_a_quarantine": lambda builder: builder.add_fence().add_late_replies(
         107.1, (106.9, 1024)),
+    "address_moves_after_the_fence": lambda builder: builder.add_address_move(104.1),
     "quarantine": lambda builder: builder.add_revocation(105),
     "tcp_in_revoked_block": lambda builder: builder.add_revoked_host().add_flow(
         2, 2002, 1080, 102.1, "tcp"),
