@@ -63,3 +63,8 @@ The test now steers the VM's packets to the CPU on which traceroute runs, so the
 
 `test_fragmentation_needed_reaches_only_the_sender_with_its_header_restored` failed in every run on Linux 7.3, which locked the
 route's MTU at 1,280 after an error that reported 1,200, also without a NAT. The test uses 1,300.
+
+## A missing hop in traceroute
+
+On overloaded CPUs, the development router's hop was `*` in 4 of 26 runs, and in 0 of 12 later ones. The probable cause is Linux's limit on ICMP errors per
+destination, which the router now turns off. That was not confirmed.

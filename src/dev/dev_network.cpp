@@ -114,8 +114,10 @@ Status DevNetwork::create_underlay() {
 Status DevNetwork::create_internet() {
   BLOCKNAT_ASSIGN_OR_RETURN(router, ensure_namespace(node_namespaces_, "router"));
   BLOCKNAT_ASSIGN_OR_RETURN(internet, ensure_namespace(node_namespaces_, "internet"));
-  BLOCKNAT_RETURN_IF_ERROR(
-      router->set_parameters({{"ipv4/ip_forward", "1"}, {"ipv4/fib_multipath_hash_policy", "1"}}));
+  // All VMs of a public address would share one limit on ICMP errors.
+  BLOCKNAT_RETURN_IF_ERROR(router->set_parameters({{"ipv4/ip_forward", "1"},
+                                                   {"ipv4/fib_multipath_hash_policy", "1"},
+                                                   {"ipv4/icmp_ratelimit", "0"}}));
   BLOCKNAT_RETURN_IF_ERROR(
       router->run_ip_commands(fmt::format("link add internet up type veth peer name eth0 netns {}\n"
                                           "address add 198.51.100.254/24 dev internet\n",
