@@ -673,6 +673,10 @@ void DeviceManager::receive_packets(Device& device) {
   } else if (!packets.empty()) {
     submit_packets(device, packets);
   }
+  if (const std::size_t expired_count = port.discard_expired(); expired_count != 0) {
+    counters_.overflow_count += expired_count;
+    guest_check_timer_.set_timeout(0s);  // They may include another guest's first frames.
+  }
   if (port.is_deleted()) {
     device.packet_watcher.reset();  // The descriptor stays readable until its update arrives.
   }

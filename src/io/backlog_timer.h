@@ -11,12 +11,15 @@ class BacklogTimer {
  public:
   static constexpr Duration kMaxBacklogDuration = 250ms;
 
+  explicit BacklogTimer(Duration max_duration = kMaxBacklogDuration)
+      : max_duration_(max_duration) {}
+
   /// Called after each read. `has_backlog` is false if the read emptied the queue.
   void record_batch(bool has_backlog, MonotonicTime current_time) {
     if (!has_backlog) {
       reset();
     } else if (deadline_ == kNoDeadline) {
-      deadline_ = current_time + kMaxBacklogDuration;
+      deadline_ = current_time + max_duration_;
     }
   }
   void reset() { deadline_ = kNoDeadline; }
@@ -27,6 +30,7 @@ class BacklogTimer {
   bool has_expired(MonotonicTime current_time) const { return current_time > deadline_; }
 
  private:
+  Duration max_duration_;
   MonotonicTime deadline_ = kNoDeadline;
 };
 

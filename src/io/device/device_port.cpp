@@ -171,6 +171,7 @@ std::size_t DevicePort::send_packets_before(std::span<const std::span<std::uint8
 }
 
 std::size_t DevicePort::discard_queued() {
+  reset_expiry();
   std::array<std::uint8_t, 64> truncated_frame{};
   std::size_t count = 0;
   for (std::size_t read_count = 0; read_count < kMaxDiscardCount; ++read_count) {
@@ -182,6 +183,23 @@ std::size_t DevicePort::discard_queued() {
     }
   }
   return count;
+}
+
+std::size_t DevicePort::discard_expired() {
+  timed_packet_count_ += std::max(received_.size(), batch_frame_count_);
+  // After a queue's capacity of packets, none that is older than the timer remains.
+  if (timed_packet_count_ >= kMaxDiscardCount || !has_backlog()) {
+    reset_expiry();
+    return 0;
+  }
+  const MonotonicTime current_time = get_monotonic_time();
+  expiry_timer_.record_batch(/*has_backlog=*/true, current_time);
+  return expiry_timer_.has_expired(current_time) ? discard_queued() : 0;
+}
+
+void DevicePort::reset_expiry() {
+  expiry_timer_.reset();
+  timed_packet_count_ = 0;
 }
 
 ssize_t DevicePort::read_frame(std::uint8_t* buffer) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "io/backlog_timer.h"
 #include "io/device/offload.h"
 #include "io/device/packet_port.h"
 #include "io/file_descriptor.h"
@@ -57,6 +58,9 @@ class DevicePort : public PacketPort {
 
   /// Drops the frames that are queued for reception and returns their number.
   std::size_t discard_queued();
+  /// Called after each reception. Drops the queued frames if some may have waited for over a
+  /// second, and returns their number.
+  std::size_t discard_expired();
   /// Returns true once a read has shown that the TUN or TAP device was deleted.
   bool is_deleted() const { return is_deleted_; }
   const DeviceCounters& get_counters() const { return counters_; }
@@ -79,6 +83,7 @@ class DevicePort : public PacketPort {
   virtual bool accept_frame(std::span<const std::uint8_t> frame) = 0;
 
  private:
+  void reset_expiry();
   /// Like read(2), with kMaxFrameSize bytes at `buffer`.
   ssize_t read_frame(std::uint8_t* buffer);
   /// The same for a frame whose offload the kernel cannot describe.
@@ -95,6 +100,10 @@ class DevicePort : public PacketPort {
   bool should_peek_ = false;
   std::size_t batch_frame_count_ = 0;
   bool was_batch_full_ = false;
+  /// Longer than a tunnel's, because a bulk sender keeps its own queue filled.
+  BacklogTimer expiry_timer_{1s};
+  /// Packets read since `expiry_timer_` started.
+  std::size_t timed_packet_count_ = 0;
   std::vector<std::span<std::uint8_t>> received_;
   bool is_deleted_ = false;
   DeviceCounters counters_;

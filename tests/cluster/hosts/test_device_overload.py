@@ -1,6 +1,7 @@
 """Changes of the interfaces do not block the packet thread, and what a device's queue drops is counted."""
 
 import contextlib
+import itertools
 import re
 import socket
 import subprocess
@@ -9,8 +10,11 @@ import pytest
 
 from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
+from tcp_pairs import SERVER_ADDRESS
 
 UDP_SEGMENT = 103
+BLOCKING_CALLS = "socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"
 
 
 @pytest.fixture(params=FAST_PATH_MODES)
@@ -19,10 +23,9 @@ def cluster(request, create_cluster):
 
 
 @contextlib.contextmanager
-def trace_main_thread(pid, output_path):
+def trace_main_thread(pid, output_path, expression=f"trace={BLOCKING_CALLS}"):
     """-yy names each descriptor's protocol or device."""
-    with subprocess.Popen(["strace", "-yy", "-o", output_path, "-p", str(pid), "-e",
-                           "trace=socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"],
+    with subprocess.Popen(["strace", "-yy", "-o", output_path, "-p", str(pid), "-e", expression],
                           stderr=subprocess.PIPE, text=True) as tracer:
         try:
             assert "attached" in tracer.stderr.readline()
@@ -75,3 +78,43 @@ def test_frames_that_overflow_a_vms_queue_are_counted(cluster, interface):
     cluster.run_cli("dev", "resume", "host-0")
 
     wait_until(lambda: count_segments() - initial_count >= 8 * frame_count, description="every segment")
+
+
+def test_starved_agent_discards_the_old_packets_of_a_vm(create_cluster):
+    cluster = start_region(create_cluster(), "off")
+    declare_vm(cluster, "sender", "10.0.0.1", "port0")
+    flow = UdpFlow.open(cluster, "sender")
+
+    # No stall lasts a second, but 64 packets per turn of the event loop would take 10 s.
+    with trace_main_thread(cluster.get_nodes()["host-0"]["pid"], "/dev/null", "inject=epoll_wait:delay_enter=200000"):
+        for _ in range(3200):
+            flow.client.sendto(b"request", flow.server.getsockname())
+        flow.server.settimeout(3)
+        with contextlib.suppress(TimeoutError):
+            while flow.server.recv(100):
+                pass
+
+    wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_drops_total") > 1600,
+               description="the discarded requests")
+    wait_until(flow.passes_both)
+
+
+@mark_known_bug("N159", "new flows that saturate the kernel path are not refused")
+def test_new_flows_that_saturate_the_kernel_path_are_refused(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    declare_vm(cluster, "quiet", "10.0.0.1", "port0")
+    declare_vm(cluster, "busy", "10.0.0.2", "port1")
+    quiet_flow = UdpFlow.open(cluster, "quiet")
+    busy_socket = UdpFlow.open(cluster, "busy").client
+    # The shaper stands for a receive thread or a link that carries 1,000 packets/s.
+    cluster.run_in("host-0", *"tc qdisc add dev eth0 root tbf rate 800kbit burst 2kb limit 4kb".split())
+    server_ports = itertools.count(2000)
+
+    def send_after_new_flows():
+        for _ in range(300):
+            busy_socket.sendto(b"request", (SERVER_ADDRESS, next(server_ports)))
+        return quiet_flow.passes_request(timeout=0.1)
+
+    # The first 40 rounds give the agent time to react.
+    results = [send_after_new_flows() for _ in range(60)][40:]
+    assert_fixed(all(results), f"the established flow lost {results.count(False)} of {len(results)} requests")
