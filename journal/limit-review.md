@@ -20,4 +20,4 @@ Independent testers, who are models, listed the limits of 3ece287's manual as L1
 | L30, L31 | Sharing and reclaiming ports | Open as N124 and H05. A live flow is never evicted (S10). |
 | L11, L12, L29 | Reissued floors, late publication, probation | Kept, with no attempt: each either is safe as it is, or buys safety with availability. |
 | L4, L23, L36 | Unauthenticated tunnel, slow failover under congestion, refusals during the upgrade from 0.1.0 | Kept, with no attempt. They are choices, and ending them needs new mechanisms. |
-| L34, L35 | Missing measurements at full size | See [N156](bug-N156-overloaded-simulator.md). The region's peak rate is not reached. |
+| L34, L35 | Missing measurements at full size | See [N156](bug-N156-overloaded-vm-worker.md). The region's peak rate is not reached. |
