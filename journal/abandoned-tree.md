@@ -4,7 +4,7 @@ Commit 967fd65 is unreleased work on top of 3ece287: live migration, vhost-user,
 some bug fixes. It never passed a full test run, so main continues from 3ece287 and takes single fixes from it.
 
 A model compared that tree's closing note, changelog and journal with main's code at b15706c, and ran nothing. Most rows were then reproduced, and have
-their own files. **Present** means present by reading, and not reproduced. The last column names files and tests of 967fd65.
+their own files. The last column names files and tests of 967fd65.
 
 | Bug | On main | Fix and test in 967fd65 |
 | --- | --- | --- |
@@ -15,7 +15,7 @@ their own files. **Present** means present by reading, and not reproduced. The l
 | P1, P2: with direct egress on a `tx-gso-robust` uplink, such as virtio, a guest's checksum position can overwrite its translated port. | Fixed as N79 | `src/fastpath/agent/fabric_routes.cpp`; `WrongChecksumPositionReachesNoRobustDeviceWithDirectEgress` |
 | P1, P2: a border's permit and a witness's contact age stop during a suspend. | Fixed as N102 | `apps/border/border_clock.h`, `src/fastpath/bpf/border_lookup.h`, `src/agent/host_agent.cpp`; `test_permit_expires_while_the_machine_is_suspended`, `ContactAgesWhileTheHostIsSuspended` |
 | P2: a border that is deleted and confirmed down starts within 30 s, and forwards fenced leases. | Absent: main waits 40 s, as a unit test shows. | `src/controller/fencing/fence_barrier.cpp`; `RemovedBorderMustStayDownUntilTheWitnessesHaveLostContact` |
-| P1: two VMs on a block of 0.1.0 use the same IP identifications, so a server can join their fragments. | **Open** as N95 | `src/agent/flow/identification.h`, `src/agent/nat/shared_blocks.cpp`; `VmsDivideTheIdentifications` |
+| P1: two VMs on a block of 0.1.0 use the same IP identifications, so a server can join their fragments. | Fixed as N95 | `src/agent/flow/identification.h`, `src/agent/nat/shared_blocks.cpp`; `VmsDivideTheIdentifications` |
 | P1: a daemon that is paused between its check of the guest and its send delivers that batch to the TAP's next guest. | Fixed as N81 | Not fixed |
 | A VM's veth moves to another namespace with the program attached, and gets a neighbor's index there. That neighbor lost its flows. | Fixed as N107 | Not fixed; the development cluster avoids it with unique indexes |
 | Two CPUs open two flows for one socket, whose public port then changes. | Fixed as N92 | `src/agent/flow/opening.h`; `ConcurrentProgramsOpenOneFlowForOnePrivateKey`, `AThreadThatIsPreemptedAfterItsLookupOpensNoDuplicateFlow` |
@@ -23,9 +23,9 @@ their own files. **Present** means present by reading, and not reproduced. The l
 | An agent that is killed during a change of borders leaves flows without a next hop until it returns. | Fixed as N90 | `src/fastpath/agent/border_routes.cpp`; `EveryRouteStaysUsableWhileANewBorderIsLookedUp` |
 | A border that briefly has no route sends its kernel's "network unreachable" to VMs, which abort connections. | Fixed as N101 | `apps/border/tun_uplink.cpp`; `test_missing_route_of_a_border_is_not_reported_to_the_vm` |
 | A round trip above 40 ms counts as a peer's silence. The borders flap, and their notices keep the network congested. | Fixed as N89 | `src/border/paths/path_monitor.cpp`; `CongestionCausesFewNoticesAndDetectionRecoversAfterIt`, `JitteryRoundTripOf35MillisecondsCausesNoFalseAlarmAndFewProbes` |
-| Requests waited 6 s in a starved agent, against a documented 1 s. | **Present**: a VM's queue has no backlog timer. | `src/io/device/kernel_device.cpp`; `test_starved_agent_discards_a_vms_old_packets` |
-| A discarded queue restarts the load shedder's grace period, so the agent alternates between admitting and discarding everything. | **Present** | `src/agent/load_shedder.h`; `DiscardingAQueueEndsTheGracePeriod` |
-| An overload of the kernel path loses established flows' packets instead of refusing new ones. | **Present**: there is no admission control. | `src/agent/admission_control.cpp`; `OverloadLimitRefusesOnlyNewFlowsAndExpires` |
+| Requests waited 6 s in a starved agent, against a documented 1 s. | Fixed as N158 | `src/io/device/kernel_device.cpp`; `test_starved_agent_discards_a_vms_old_packets` |
+| A discarded queue restarts the load shedder's grace period, so the agent alternates between admitting and discarding everything. | Fixed as N157 | `src/agent/load_shedder.h`; `DiscardingAQueueEndsTheGracePeriod` |
+| An overload of the kernel path loses established flows' packets instead of refusing new ones. | **Open** as N159 | `src/agent/admission_control.cpp`; `OverloadLimitRefusesOnlyNewFlowsAndExpires` |
 | False alarms use up the repeats of first packets, so a real failure gets none. | Fixed as N94 | `src/agent/first_packet_repeater.cpp`; `FalseAlarmsCauseNoRepeatAndDelayNone` |
 | A reload restarts every unfinished probation, so frequent reloads keep a block from UDP. | Fixed as N105 | `src/agent/host_agent.cpp`, `src/protocol/handover.proto`; `test_streams_during_continuous_handovers_of_the_next_holder` |
 | An address that moves during a quarantine waits the long quarantine instead of `reuse_delay`. | Documented, and on the safe side. Unchanged. | `src/state/cluster_state.cpp`, `src/state/lease_map.cpp`; `test_moved_address_serves_every_protocol_beside_a_fenced_block` |
@@ -54,6 +54,4 @@ their own files. **Present** means present by reading, and not reproduced. The l
 | P2: a second `confirm-down` misses another border's restart, and the first never expires. | Absent: main has one confirmation. | `src/controller/fencing/fence_barrier.cpp`; `RestartOfAnotherBorderVoidsTheFirstConfirmation`, `FirstConfirmationExpires` |
 | XDP drops full-size outbound packets at an MTU of 1,500. | Absent: main has no devmap program. | `src/fastpath/bpf/border_xdp.h`; the audit's `xdp` path |
 
-That tree's audit has a check that main lacks, `check_fenced_leases` in `tests/audit/lease_checks.py`: no packet may pass under a
-lease that the controllers show as quarantined. It failed once there, in the last CI run: in the `borders-on` schedule, an echo reply
-passed under a quarantined lease. The cause is unknown. It may be in the check, in that tree alone, or in code that main shares.
+That tree's audit check `check_fenced_leases` failed once in its last CI run. [T01](bug-T01-loosened-checks.md) has the probable cause, and the check's port.
