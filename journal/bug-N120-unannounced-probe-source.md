@@ -15,7 +15,7 @@ which [N131](bug-N131-partial-share-loss.md) must know. Always using the destina
 **The first version** sent valid packets, and expected to discard Linux's ICMP errors at the TUN device. Without a route to that device they left through the uplink, which
 the scenarios on TAPs reported. A test now has an invalid UDP checksum, so Linux stays silent.
 
-**Cost.** One test a second per border and source in use, usually at most 256. Each counts as a UDP checksum error in the border's kernel. The first probes from
+**Cost.** One test a second per border and source in use, usually at most 256. Each packet counts as a UDP checksum error in the border's kernel. The first probes from
 a rejected source are still lost, which can delay holds once, by a quarter of their length and a few seconds.
 
 **Tests.** `test_unannounced_address_behind_loose_reverse_path_checks`, `ProbeSourceTest` and `ProbeSourceMonitorTest`.

@@ -129,8 +129,10 @@ class TunUplink final : public Uplink {
     const ProbeSourceMonitor::Verdict verdict = probe_sources_.check_source(source, current_time);
     if (const std::optional<RouterHop> hop =
             verdict.is_test_due ? select_hop(mix_bits(source.get_value())) : std::nullopt) {
-      router_socket_->send_packet(
-          *hop, build_source_test(source, hop->local_address, source_test_token_));
+      const auto packet = build_source_test(source, hop->local_address, source_test_token_);
+      for (int index = 0; index < ProbeSourceMonitor::kTestPacketCount; ++index) {
+        router_socket_->send_packet(*hop, packet);
+      }
     }
     return verdict.is_accepted;
   }

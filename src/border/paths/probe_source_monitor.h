@@ -17,6 +17,8 @@ class ProbeSourceMonitor {
  public:
   static constexpr Duration kTestInterval = 1s;
   static constexpr Duration kTestTimeout = 500ms;
+  /// A test has this many copies of its packet, so that random loss rejects no source.
+  static constexpr int kTestPacketCount = 3;
 
   struct Verdict {
     /// False from the timeout of a test until the next answer.
