@@ -35,6 +35,12 @@ These limits are unchanged.
 A bound on the first three would measure the machine, and fail at random. For example, with four clusters on four CPUs, where the whole run was a
 stall, `check_floors` failed once: it subtracts no stall. The probable cause is that lost packets paused the holds of a VM's 64 ports.
 
+An independent checker, a model, closed one part (N193). The starvation test judges the report's examples, which were the first ten in the order of the workers. Each of ten
+workers gave up to three accepted ones, so a flow that broke for another reason in a later worker passed. The report now keeps the earliest, and `RunResultsTest` fails without
+that. In ten runs, no worker had such a flow.
+
+The rest stays open. With three clusters on four shared CPUs, the extended audit recorded 19 to 71 s of stalls per run, so any useful bound would have failed most runs.
+
 ## K36: `check_fenced_leases`
 
 The check from 967fd65 is now in the audit. Its one failure there, an echo reply in `borders-on`, left no record, so the cause is an inference.

@@ -42,3 +42,7 @@ Debian's 6.1.197 under QEMU's software emulation, with one controller, one borde
 `fastpath_test` and the fast path, attachment and guest tunnel tests of `tests/cluster/hosts`. No speed was
 measured on that kernel. The fast path tests have a `udp_timeout` of 4 s, which emulated CLI calls can
 outlast: they passed once the node list was cached and, for the test with 400 flows, the timeout was 20 s.
+
+After the fixes of O12, N75 and N117, `fastpath_test` ran there twice. The second run passed its 85 tests, and skipped the 6 for tcx. In the first, on a fifth of a CPU,
+`KernelAddsAChecksumToADatagramThatARouterMayFragment` saw every packet go to the daemon for two minutes. The cause is unknown, and four repetitions passed. That program does not load
+the guest watcher's four programs, so libbpf loaded them by themselves; they were not attached.

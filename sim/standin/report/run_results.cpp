@@ -1,5 +1,7 @@
 #include "sim/standin/report/run_results.h"
 
+#include <algorithm>
+
 namespace blocknat::sim {
 namespace {
 
@@ -18,7 +20,11 @@ ConnectionStatistics sum_classes(const std::vector<ConnectionStatistics>& classe
 ViolationLog collect_violations(const RunResults& results) {
   ViolationLog violations = results.tables.violations;
   merge_statistics(violations, results.traffic.violations);
-  // An example starts with its kind. A frequent kind must not displace a rare one.
+  // An example starts with its kind and time. A frequent kind must not displace a rare one, nor one
+  // worker's late examples another's early one.
+  std::ranges::sort(violations.examples, {}, [](const std::string& example) {
+    return std::stoll(example.substr(example.find(' ')));
+  });
   std::map<std::string, std::size_t> count_by_kind;
   std::erase_if(violations.examples, [&](const std::string& example) {
     return ++count_by_kind[example.substr(0, example.find(' '))] > kMaxExamplesPerKind;
