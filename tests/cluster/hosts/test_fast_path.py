@@ -27,7 +27,7 @@ SILENT_ADDRESS = "198.51.100.200"
 REGION = """
 settings: {host_timeout: 3s}
 gateways:
-  - {name: shop, tenant: acme, addresses: [203.0.113.1], reuse_delay: 1s, udp_timeout: 4s, icmp_timeout: 1s}
+  - {name: shop, tenant: acme, addresses: [203.0.113.1], reuse_delay: 1s, udp_timeout: 600s, icmp_timeout: 1s}
 vms:
   - {name: vm-0, gateway: shop, host: host-0, address: 10.0.0.5, interface: vnet0}
   - {name: vm-1, gateway: shop, host: host-1, address: 10.0.0.6, interface: "tap:tap1"}
@@ -49,8 +49,9 @@ def supports_bpf():
 
 @pytest.fixture
 def start_cluster(create_cluster, tmp_path):
-    def start(*arguments, **options):
-        (tmp_path / "region.yaml").write_text(REGION)
+    def start(*arguments, udp_timeout="600s", **options):
+        """A short `udp_timeout` lets a flow expire during one slow command of the test."""
+        (tmp_path / "region.yaml").write_text(REGION.replace("udp_timeout: 600s", f"udp_timeout: {udp_timeout}"))
         cluster = create_cluster(**options).start("--borders=1", "--controllers=1", "-f", tmp_path / "region.yaml",
                                                   *arguments)
         if not any(cluster.get_metric(name, "blocknat_fast_path_enabled") for name in ("host-0", "border-0")):
@@ -174,7 +175,6 @@ def test_kernel_opens_connections_and_clamps_their_segment_size(start_cluster):
 def test_flow_table_grows_while_the_kernel_forwards_its_flows(start_cluster):
     cluster = start_cluster()
     move_vm_to_bridge(cluster)
-    cluster.run_cli("apply", "--wait", "-f", "-", input=REGION.replace("udp_timeout: 4s", "udp_timeout: 600s"))
     [pair] = TcpServer(cluster).open_pairs("vm-0")
     flow = UdpFlow(cluster)
     ports = range(10_000, 19_000)
@@ -376,7 +376,7 @@ def test_agent_discards_the_packets_that_were_queued_during_a_pause(start_cluste
 
 
 def test_fence_stops_the_flow_of_a_paused_agent(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(udp_timeout="4s")
     flow = UdpFlow(cluster)
     cluster.run_cli("dev", "pause", "host-0")
     assert flow.count_open_directions() == 2
@@ -394,7 +394,7 @@ def test_fence_stops_the_flow_of_a_paused_agent(start_cluster):
 
 
 def test_idle_flows_release_their_blocks_and_an_active_flow_keeps_its_port(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(udp_timeout="4s")
     flow = UdpFlow(cluster)
     clients = cluster.call_in("vm-0", lambda: [socket.socket(type=socket.SOCK_DGRAM) for _ in range(400)])
     flow.server.settimeout(10)
