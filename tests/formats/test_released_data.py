@@ -15,6 +15,8 @@ from repository import BINARY_DIRECTORY
 RELEASE_DIRECTORIES = sorted(path.parent for path in pathlib.Path(__file__).parent.glob("*/expected.json"))
 assert RELEASE_DIRECTORIES
 for_each_release = pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
+# docs/fencing.md: a fence that has every border, but not the witnesses, completes after this many seconds.
+PERMIT_WAIT = 40
 
 
 @pytest.fixture
@@ -76,7 +78,9 @@ def test_backup_of_a_release_is_restored_into_a_new_cluster(cluster, release_dir
 
     wait_until(lambda: "blog" in admin.run_cli("get", "gateways"), timeout=60)
     cluster.declare_region()
-    wait_until(lambda: cluster.get_lease_ids() - old_lease_ids, timeout=60)
+    # A backup's witness has its old cluster's address and cannot answer. Release 0.1.0 had no witnesses.
+    fence_delay = 0 if release_directory.name == "0.1.0" else PERMIT_WAIT
+    wait_until(lambda: cluster.get_lease_ids() - old_lease_ids, timeout=fence_delay + 60)
 
 
 def test_unknown_format_versions_are_reported(cluster):
