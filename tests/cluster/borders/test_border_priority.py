@@ -1,5 +1,6 @@
 """During a partition, BIRD routes the replies to the borders that can deliver them."""
 
+import contextlib
 import socket
 
 import pytest
@@ -49,17 +50,21 @@ def test_disconnected_border_ranks_last_while_all_agents_and_controllers_are_dea
     client = bgp_cluster.create_socket("vm-0", socket.SOCK_DGRAM)
     client.connect(server.getsockname())
 
-    def exchange_datagram():
-        try:
-            client.send(b"request")
-            server.sendto(b"reply", server.recvfrom(100)[1])
-            return client.recv(100) == b"reply"
-        except TimeoutError:
-            return False
+    def open_flow():
+        """Returns the flow's public endpoint, or None if the request is lost."""
+        client.send(b"request")
+        with contextlib.suppress(TimeoutError):
+            return server.recvfrom(100)[1]
+
+    def deliver_reply(payload):
+        server.sendto(payload, public_endpoint)
+        with contextlib.suppress(TimeoutError):
+            return client.recv(100) == payload
 
     for endpoint in [server, client]:
         endpoint.settimeout(1)
-    wait_until(exchange_datagram)
+    public_endpoint = wait_until(open_flow)
+    wait_until(lambda: deliver_reply(b"before the partition"))
     bgp_cluster.run_cli("dev", "kill", *HOSTS, *CONTROLLERS)
 
     connect_nodes(bgp_cluster, ["border-2"], "partition")
@@ -67,4 +72,5 @@ def test_disconnected_border_ranks_last_while_all_agents_and_controllers_are_dea
     wait_for_path_length(bgp_cluster, 2, 4)
     wait_for_path_length(bgp_cluster, 0, 2)
     wait_for_next_hops(bgp_cluster, {0, 1})
-    wait_until(exchange_datagram)
+    # A request could be lost: without its agent, the host keeps its last choice of borders, which may be border-2.
+    wait_until(lambda: deliver_reply(b"during the partition"))
