@@ -2,12 +2,14 @@
 
 import contextlib
 import socket
+import time
 
 import pytest
 
-from border_checks import connect_nodes
-from border_routing import ALL_BORDERS, BIRD, run_bird, wait_for_next_hops
+from border_checks import connect_nodes, has_condition
+from border_routing import ALL_BORDERS, BIRD, list_next_hops, run_bird, wait_for_next_hops
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 
 pytestmark = pytest.mark.skipif(BIRD is None, reason="BIRD 2 is not installed")
 
@@ -74,3 +76,16 @@ def test_disconnected_border_ranks_last_while_all_agents_and_controllers_are_dea
     wait_for_next_hops(bgp_cluster, {0, 1})
     # A request could be lost: without its agent, the host keeps its last choice of borders, which may be border-2.
     wait_until(lambda: deliver_reply(b"during the partition"))
+
+
+@mark_known_bug("N195", "a silent border demotes all others once most hosts fail", is_race=True)
+def test_drain_after_a_border_and_most_hosts_have_failed(bgp_cluster):
+    bgp_cluster.run_cli("dev", "kill", "border-2")
+    bgp_cluster.run_cli("dev", "power-off", *HOSTS[1:])
+
+    bgp_cluster.run_cli("border", "drain", "border-0")
+
+    wait_until(lambda: has_condition(bgp_cluster, "border-0", "drained"))
+    time.sleep(2)  # The borders detect the hosts' failure at different times.
+    next_hops = list_next_hops(bgp_cluster)
+    assert_fixed(next_hops == {1}, f"next_hops={next_hops} after the drain of border-0")
