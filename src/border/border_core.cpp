@@ -432,7 +432,8 @@ void BorderCore::send_report(MonotonicTime current_time) {
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());
   *report.mutable_durable_revision() = to_proto(get_durable_revision());
   *report.mutable_agent_revision() = to_proto(agent_revision_);
-  if (!has_controller(current_time)) {
+  // Any controller may take a restore, also one that lacks the state while another still has it.
+  if (!has_controller(current_time) || controllers_.has_outdated_controller(current_time)) {
     *report.mutable_border_membership() = get_state().get_border_membership();
     *report.mutable_probation_durations() = collect_probation_durations(get_state().get_leases());
   }

@@ -77,6 +77,19 @@ TEST(BorderReportTest, ReportsTheMembershipWhileNoControllerHasItsRevision) {
   EXPECT_GT(tier.borders[0].last_report.probation_durations().groups_size(), 0);
 }
 
+TEST(BorderReportTest, ReportsTheMembershipWhileOneControllerHasNoLog) {
+  BorderTier tier(3);
+  const proto::BorderReport& report = tier.borders[0].last_report;
+  ASSERT_TRUE(tier.get_core(0).handle_update(proto::BorderUpdate(), tier.time));
+  tier.run_for(1s);
+  ASSERT_TRUE(tier.get_core(0).has_controller(tier.time));
+  EXPECT_EQ(report.border_membership().members_size(), 3);
+  EXPECT_GT(report.probation_durations().groups_size(), 0);
+
+  tier.run_for(5s);
+  EXPECT_FALSE(report.has_border_membership());
+}
+
 TEST(BorderFragmentTest, BordersThatAreAllDrainedAgreeOnWhoReassembles) {
   BorderTier tier(3);
   tier.log.set_members(3, /*drained_count=*/3);
