@@ -1,6 +1,6 @@
 # What the bug fixes cost in speed
 
-Commit 96fa9ee, with the fixes up to N142, against 3ece287. Four alternating runs each on a 32-core AMD EPYC virtual machine. Each cell is the
+Commit d0b8a489, with most fixes up to N190, against 3ece287. Four alternating runs each on a 32-core AMD EPYC virtual machine. Each cell is the
 median, with the range.
 
 ```sh
@@ -10,10 +10,10 @@ build/bin/translator_benchmark --benchmark_filter='^(established_packet|new_flow
 
 | Figure | 3ece287 | With the fixes |
 | --- | --- | --- |
-| Kernel path: connections/s per NAT core | 22,510 (20,407-23,227) | 21,570 (20,798-22,080) |
-| User space: ns per established packet | 135 (122-183) | 141 (131-158) |
-| User space: ns per new flow | 1,057 (881-1,212) | 1,006 (926-1,110) |
+| Kernel path: connections/s per NAT core | 20,700 (17,426-23,761) | 22,200 (17,809-23,993) |
+| User space: ns per established packet | 128 (125-134) | 132 (122-191) |
+| User space: ns per new flow | 1,097 (987-1,155) | 1,067 (1,013-1,121) |
 
-Each median with the fixes lies inside the range of 3ece287. The kernel path's is 4% lower, which may be the cost of N107's tail call and N92's index scan.
+Each median with the fixes lies inside the range of 3ece287. These figures omit bulk transfers in user space, which [N22](bug-N22-batches-counted-as-one-drop.md) slowed.
 An earlier comparison, of 7033cb4, showed user space 25 to 67% slower, but its CPUs had waited for their host for up to 26 s.
 The latency that W07 and W24 add to commits and reads was not measured.

@@ -23,10 +23,12 @@ class LoadShedder {
   static constexpr std::size_t kPacketsPerFlow = 64;
   static constexpr std::size_t kBurstFlowCount = 1024;
 
-  /// A queue that was discarded for its length counts as a backlog for kDiscardMemory. It has cost
-  /// established flows their packets, so it also ends the initial grace period.
+  /// A queue that was discarded for its length counts as a backlog for kDiscardMemory. One stall
+  /// can cause that, but a repetition is overload, and ends the initial grace period.
   void record_discard(MonotonicTime current_time) {
-    overload_end_time_ = current_time + kOverloadMemory;
+    if (current_time >= discard_end_time_ && current_time < discard_end_time_ + kOverloadMemory) {
+      overload_end_time_ = current_time + kOverloadMemory;
+    }
     discard_end_time_ = current_time + kDiscardMemory;
   }
 

@@ -41,7 +41,12 @@ TEST_F(LoadShedderTest, DiscardingAQueueDoesNotEndItsBacklog) {
   EXPECT_GT(offer_batches(500ms, 64, 16), 0.5);
 }
 
-TEST_F(LoadShedderTest, DiscardingAQueueEndsTheGracePeriod) {
+TEST_F(LoadShedderTest, OnlyARepeatedDiscardEndsTheGracePeriod) {
+  EXPECT_EQ(offer_batches(250ms, 64, 16), 0);
+  shedder.record_discard(current_time);
+  shedder.record_discard(current_time);  // The same stall, on another socket.
+  EXPECT_EQ(offer_batches(100ms, 64, 16), 0);
+  shedder.record_backlog(false, current_time += 1ms);
   EXPECT_EQ(offer_batches(250ms, 64, 16), 0);
   shedder.record_discard(current_time);
   EXPECT_GT(offer_batches(100ms, 64, 16), 0.5);
