@@ -220,10 +220,13 @@ class Record:
 
     @functools.cached_property
     def router_stalls(self):
-        """The waits for the routing lock while a border had a fault, so that the router had a route to change."""
+        """The waits for the routing lock while a border had a fault, so that the router had a route to change.
+
+        The last change follows the fault's end, and a wait is seen up to one poll late: MIN_STALL allows for both.
+        """
         faults = [fault for fault in self.get_events("fault") if any(name in str(fault.arguments) for name in BORDERS)]
         return [(event.start, min(event.end, event.start + MAX_ROUTER_STALL)) for event in self.get_events("stall")
-                if event.node == "router" and any(fault.start < event.end and event.start < fault.end
+                if event.node == "router" and any(fault.start < event.end and event.start < fault.end + MIN_STALL
                                                   for fault in faults)]
 
     def get_stalls(self, nodes):

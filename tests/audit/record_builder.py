@@ -175,8 +175,8 @@ class RecordBuilder:
         return self.add_event("stopped_agent", node=f"host-{client}", clients=[client], start=start, end=end,
                               has_fast_path=has_fast_path)
 
-    def add_fault(self, method, *arguments):
-        return self.add_event("fault", method=method, arguments=[*arguments, 4], start=100, end=104)
+    def add_fault(self, method, *arguments, end=104):
+        return self.add_event("fault", method=method, arguments=[*arguments, 4], start=100, end=end)
 
     def add_late_refusal(self, killed_node):
         """Client 1 is refused 8 s after its disruption, and 3 s after a round that killed `killed_node`."""

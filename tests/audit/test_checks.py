@@ -182,6 +182,8 @@ VIOLATIONS = {
         "disruption", clients=[1], start=100.1, end=101).add_flow(2, 2002, 1080, 102.1, "tcp")),
     "loss_during_needless_router_stall": ("check_flow_survival", lambda builder: builder.add_lossy_flow(25).add_event(
         "stall", node="router", start=101, end=102)),
+    "loss_during_router_stall_after_a_fault": ("check_flow_survival", lambda builder: builder.add_lossy_flow(
+        25).add_event("stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], end=100.6)),
     "early_tcp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
         2, 2002, 1080, 101.9, "tcp")),
     "early_udp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
@@ -271,6 +273,8 @@ PERMITTED_CHANGES = {
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
     "loss_while_router_cannot_withdraw_a_border": lambda builder: builder.add_lossy_flow(25).add_event(
         "stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], "keep"),
+    "loss_while_router_cannot_add_a_repaired_border": lambda builder: builder.add_lossy_flow(25).add_event(
+        "stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], end=100.9),
     "equal_tags_to_a_fenced_and_a_new_endpoint": lambda builder: builder.add_fence().add_late_replies(
         105.1, (104.5, 1024), (105, 4096)),
     "reply_sent_before_the_fence": lambda builder: builder.add_fence().add_late_replies(104.6, (104, 1024)),
