@@ -7,6 +7,15 @@ The number of workers also ignored the exchanges of long-lived flows.
 
 **Fix.** A step runs timers only until it has passed 1,024, and the number of workers counts exchanges.
 
+**At full size**, with 3,000 agent processes, 16 borders and 32 cores, one run each unless stated. Only the runs with the fix had the machine to themselves, so the
+comparison does not isolate it.
+
+| Workload | Before | With the fix |
+| --- | --- | --- |
+| 50,000 long UDP flows/s for 80 s, each with an exchange every 25 s | No new connection after 47 s, and 127,779 broken flows | 4 million live flows; none refused, failed or broken |
+| `resync.yaml`, 540,000 leases | Passed: reply gap 60 ms, convergence 1.5 s | Not run |
+| `resync-full.yaml` | Reply gaps of 5.5 and 2.8 s in two runs; 3ece287 had 9.5 s and 1,275 broken flows | Passed: reply gap 1.3 s, convergence 2.6 s |
+
 **Cost.** An overloaded worker sends its exchanges late. A scenario with long-lived flows can get more workers.
 
 **Test.** `TrafficTest.OverloadedWorkerBreaksNoFlowOfACorrectNat`. The number of workers has no test.
