@@ -10,4 +10,8 @@ witnesses, so the fence took 5.5 s. A revocation that came 1.5 s later would hav
 **Fix.** A flow in a revoked block keeps the address until its last packet, and any other flow until its hold ends, as before. A lease that continues with the
 ID 0 ends when that quarantine does, so its length is now checked. `check_block_reuse` is unchanged.
 
-**Tests.** Three planted violations and one permitted move in `test_checks.py`. The two failed records pass both checks.
+The first version also accepted a move before the fence, as a second checker showed. The quarantine must now be seen within 2 s of the move.
+
+**Limit.** `check_block_reuse` misses an early reuse between gateways of different block sizes. No schedule moves an address between such gateways.
+
+**Tests.** Four planted violations and one permitted move in `test_checks.py`. The two failed records passed the first version, and were not kept.

@@ -7,7 +7,7 @@ import bisect
 import itertools
 
 from audit.capture import ACK, RST, SYN
-from audit.lease_checks import MAX_CONVERGENCE_TIME, find_revocation_times
+from audit.lease_checks import MAX_CONVERGENCE_TIME, MAX_REPLICA_LAG, find_quarantine_times
 from audit.payload import CONTROL_CLIENT, Kind, Mode
 from audit.record import Binding, get_duration_outside, group_by
 from audit.region import ADDRESSES, IDLE_TIMEOUT, QUARANTINE, REUSE_DELAY
@@ -122,20 +122,25 @@ def check_address_moves(record, statistics):
 
     check_block_reuse and check_lease_ends cover the fenced blocks.
     """
-    revocation_times = find_revocation_times(record)
+    quarantine_times = find_quarantine_times(record)
+
+    def get_end_time(binding, move_time):
+        expiry_time = binding.get_expiry_time()
+        deadline = min(expiry_time + MAX_CONVERGENCE_TIME, move_time + MAX_REPLICA_LAG)
+        is_fenced = any(binding.first_arrival < time < deadline for time in quarantine_times[binding.endpoint])
+        return binding.last_departure if is_fenced else expiry_time
+
     for address, bindings in group_by(record.bindings, lambda binding: binding.endpoint[0]).items():
-        expiry_times = {}  # By gateway.
+        gateway_bindings = {}
         for binding in bindings:
             gateway = record.clients[binding.flow_id[0]].gateway
-            for previous in expiry_times.keys() - {gateway}:
+            for previous in gateway_bindings.keys() - {gateway}:
                 statistics["address_moves"] += 1
-                if (remaining := expiry_times.pop(previous) - binding.first_arrival) > 0:
+                end_time = max(get_end_time(earlier, binding.first_arrival)
+                               for earlier in gateway_bindings.pop(previous))
+                if (remaining := end_time - binding.first_arrival) > 0:
                     yield binding.first_arrival, f"{gateway} used {address} of {previous} {remaining:.3f}s early"
-            expiry_time = binding.get_expiry_time()
-            if any(binding.first_arrival < time < expiry_time + MAX_CONVERGENCE_TIME
-                   for time in revocation_times[binding.endpoint]):
-                expiry_time = binding.last_departure
-            expiry_times[gateway] = max(expiry_times.get(gateway, 0), expiry_time)
+            gateway_bindings.setdefault(gateway, []).append(binding)
 
 
 def check_tuple_reuse(record, statistics):

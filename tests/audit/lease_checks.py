@@ -72,12 +72,12 @@ def list_revoked_leases(record):
             if lease.state in ("fencing", "quarantined")}
 
 
-def find_revocation_times(record):
-    """Returns {public endpoint: the times at which a controller first showed its block as fencing or quarantined}."""
+def find_quarantine_times(record):
+    """Returns {public endpoint: the times at which a controller first showed its block as quarantined}."""
     times = collections.defaultdict(list)
     for event in record.get_events("leases"):
         for lease in (Lease(*row) for row in event.added):
-            if lease.state in ("fencing", "quarantined"):
+            if lease.state == "quarantined":
                 for port in range(lease.first_port, lease.first_port + lease.port_count):
                     times[lease.address, port].append(event.end)
     return times

@@ -237,7 +237,7 @@ class RecordBuilder:
         self.add_leases(CONTROLLERS[0], 103.2, [quarantined], [LEASE])
         return self.add_leases(CONTROLLERS[0], end_time, [], [quarantined])
 
-    def add_address_move(self, use_time, end_time=107.1):
+    def add_address_move(self, use_time, end_time=107.1, fence_time=103.2):
         """LEASE carries a last packet at 103 and is fenced. Its block has the ID 0 until `end_time`, and a VM of blog
         uses another block of the address from `use_time` on."""
         quarantine = LEASE._replace(id=0, host=None, state="quarantined")
@@ -245,7 +245,7 @@ class RecordBuilder:
                        is_below_floor=False, has_flow_log=True)
         self.record.client_packets[3] = []
         self.add_request(1, 2000, (PUBLIC_ADDRESS, 1024), 103, tag=build_tag(Kind.REQUEST))
-        self.add_leases(CONTROLLERS[0], 103.2, [quarantine], [LEASE])
+        self.add_leases(CONTROLLERS[0], fence_time, [quarantine], [LEASE])
         return self.add_leases(CONTROLLERS[0], end_time, [], [quarantine]).add_flow(3, 2000, 8192, use_time)
 
     def add_fence(self, controllers=CONTROLLERS):

@@ -48,6 +48,8 @@ VIOLATIONS = {
         1, 2002, 1026, 103.1, request_count=20).add_address_move(104.1)),
     "address_moves_during_a_hold_in_another_block": ("check_address_moves", lambda builder: builder.add_address_move(
         103.5)),
+    "address_moves_before_the_fence": ("check_address_moves", lambda builder: builder.add_address_move(
+        104.1, 119, fence_time=115)),
     "short_quarantine_of_a_moved_block": ("check_lease_ends", lambda builder: builder.add_address_move(104.1, 106.8)),
     "tuple_of_a_live_flow": ("check_tuple_reuse", lambda builder: builder.add_flow(1, 2002, 1024, 101.9)),
     "tuple_of_a_rebooted_host": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9).add_event(
