@@ -16,6 +16,10 @@ comparison does not isolate it.
 | `resync.yaml`, 540,000 leases | Passed: reply gap 60 ms, convergence 1.5 s | Not run |
 | `resync-full.yaml` | Reply gaps of 5.5 and 2.8 s in two runs; 3ece287 had 9.5 s and 1,275 broken flows | Passed: reply gap 1.3 s, convergence 2.6 s |
 
+**K39 is still open.** The original workload has an exchange every 5 minutes, and ran once for 420 s on the idle machine. From its eighth second on, only about 15,600 of
+50,000 flows/s were established. 14.4 million failed, 1.5 million broke, and none was refused. Agents used 17.8 cores, borders 6.4 and the simulator 2.3, so the daemons'
+own work probably sustains this overload. Why the first workload passes is unknown; it gets more workers, which may also pin the processes to CPUs.
+
 **Cost.** An overloaded worker sends its exchanges late. A scenario with long-lived flows can get more workers.
 
 **Test.** `TrafficTest.OverloadedWorkerBreaksNoFlowOfACorrectNat`. The number of workers has no test.

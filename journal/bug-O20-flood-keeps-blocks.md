@@ -11,3 +11,6 @@ A limit on all ports, and an overflow of the socket, still delay them all, becau
 is no cost.
 
 **Test.** `FloodedPortTest`.
+
+**Open again.** The tester's script shows the bug in 5 of 5 runs of 8bcc463e, and in 4 of 4 of 4d552e7: about 795 of 798 blocks stay leased. `FloodedPortTest` still passes.
+The probable cause is [N103](bug-N103-border-drops-as-silence.md) or N44, which stop an address's holds while its probes are lost or its border drops packets. That was not confirmed.
