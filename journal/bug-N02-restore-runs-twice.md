@@ -8,4 +8,6 @@ repeat a restore that got no response.
 
 **Limit.** A pause that begins between that check and the store's promise of the new epoch is not covered.
 
+**Cost.** That of W20. After a restore without a response, the operator must check whether it ran.
+
 **Test.** `test_write_that_timed_out_on_a_paused_controller_never_commits`.

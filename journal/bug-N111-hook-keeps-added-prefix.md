@@ -10,5 +10,7 @@ directory, and restores the VM that has both.
 
 **Limit.** The hook learns the UID at its first scan after the declaration, and forgets it when the guest stops.
 
+**Cost.** Each list of a host's VMs rewrites one small file. The time was not measured.
+
 **Tests.** `test_hook_removes_a_prefix_that_someone_else_has_added` and `test_hook_restores_an_interface_that_someone_else_has_changed` in
 `tests/cluster/hosts/test_libvirt_hook.py`.

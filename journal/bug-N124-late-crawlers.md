@@ -9,4 +9,6 @@ blocks return only after their flows and holds, 120 s here.
 **Tried.** Without borrowing from the reserve, 494 of 17,917 connections were still refused, against 630 (one run each). A test of the VM's demand
 was not built: in a short pool, a crawler's first requests are as small as a light VM's. Evicting flows would break S10.
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_late_crawlers_leave_the_reserve_to_light_vms`, an expected failure.

@@ -7,4 +7,5 @@
 - **Fix:** Such a guest's label and VM stay as they are. The label derives from the guest's UUID and MAC address and is
   kept only on that guest's own device, so it cannot reach another guest.
 - **Limit:** A misspelled element or namespace looks like removed metadata, which deletes the VM.
+- **Cost:** The VM keeps its earlier gateway and address until the metadata is valid again.
 - **Test:** `test_invalid_metadata_keeps_the_vm_of_a_running_guest`.

@@ -9,4 +9,6 @@
 
 **Limits.** A node whose clock is as far behind, such as that controller itself, still accepts one.
 
+**Cost.** A node whose own clock is ahead by more than a certificate's validity cannot renew until that clock is corrected.
+
 **Test.** `CredentialUpdaterTest.ExpiredRenewalDoesNotReplaceTheCertificate`.

@@ -7,4 +7,6 @@ other two. No agent, border or client could join, although the majority was heal
 
 **Fix.** It also does so after a 503, like every other command.
 
+**Cost.** A join that every controller answers with 503 fails only after it has tried all of them.
+
 **Test.** `test_join_continues_with_the_next_controller_after_one_in_a_minority`.

@@ -12,5 +12,8 @@ The file is written after 1 s without a reception, although the suspicion needs 
 **Limit.** A border that restarts within that second, or before it has sent 100 packets, needs 100 more. Its successor cannot tell that from a region that sent nothing, short of a
 write to the disk for each packet.
 
+**Cost.** One durable write when a border stops receiving while it sends, and a removal when it receives again; their time was not measured. A restart
+no longer ends a false suspicion.
+
 **Tests.** `PredecessorsSuspicionLastsUntilTheNextReception`, `ExpectsAnOutageBeforeTheUplinkIsIdle` and
 `test_border_restarts_during_an_outage_beyond_the_router[False-keep]`.

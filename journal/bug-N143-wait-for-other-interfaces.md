@@ -9,4 +9,6 @@ second on a busy host, 12 of 20 suspensions and resumptions of another VM timed 
 
 **Limit.** A declaration still waits for the interfaces of its host's other VMs.
 
+**Cost.** None: a request waits for fewer hosts.
+
 **Test.** `OnlyADeclarationWaitsForAHostThatOpensInterfaces`.

@@ -8,3 +8,5 @@ flow's age could be below that limit for one and above it for the other. The fir
 **Fix.** Before each packet, the test sets the flow's age in both agents, by its seed, to a value far from the limit. The product is unchanged.
 
 **Evidence.** With stalls of 101 ms injected between the two agents, 36 of 80 runs failed without that step, and 0 of 72 with it. Without stalls, 283 of 283 passed.
+
+**Cost.** None in the product, which is unchanged.

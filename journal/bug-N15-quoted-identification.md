@@ -13,5 +13,8 @@ the same identifications.
 **Limit.** An error that arrives after 15 further such packets of the VM still quotes the NAT's value, and so does one for a later segment
 of an offloaded packet. A larger ring needs a new layout.
 
+**Cost.** One hash and one store for each packet that gets a new identification, and a search of 15 entries for each error that quotes one. The time
+was not measured.
+
 **Tests.** `test_icmp_error_quotes_the_identification_of_a_fragmentable_packet`,
 `IcmpTest.RestoresTheIdentificationsOfTheLastFragmentablePackets`.

@@ -9,4 +9,6 @@ another VM's established flow lost 20 of 20 requests. With the shaper alone it l
 overload: on machines with steal time it refused up to 2% of a region's connections, and its last version still refused 20% and 50% in two stall tests, which were not traced.
 A false refusal without any overload is worse than loss at saturation, so it was not ported. `max_connection_rate_per_vm` bounds one VM's share.
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_new_flows_that_saturate_the_kernel_path_are_refused`, an expected failure.

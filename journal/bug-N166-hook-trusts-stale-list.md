@@ -7,4 +7,7 @@
 **Fix.** A list with any warning verifies nothing, so the hook lists again within 10 s. It still acts on that list, with preconditions: refusing it would let an
 unrelated warning stop the hook.
 
+**Cost.** While the CLI prints any warning, each host's hook lists its VMs every 10 s instead of every 10 minutes. The load on the controllers was not
+measured.
+
 **Test.** `test_hook_takes_no_stale_list_as_a_verification`.

@@ -8,4 +8,6 @@ store. Its agents never saw their grants, and refused connections beside a free 
 **Fix.** A controller that has been behind a peer's watermark for 2 s without progress counts as isolated. It reports the
 leader as unreachable, so its agents change controller, and its writes fail at once.
 
+**Cost.** A follower that is stuck for 2 s loses its agents to the other controllers, and refuses writes until it advances.
+
 **Test.** `ReadBarrierTest.FollowerThatCannotCatchUpSendsItsAgentsAway`.

@@ -8,4 +8,7 @@
 
 **Limit.** New VMs still get their links one after another, and `--wait` does not cover that.
 
+**Cost.** A deleted VM's interface runs the program, which takes no frame, for 3 s longer. Each detachment scans the agent's links. Neither time was
+measured.
+
 **Test.** `TcxLinkTest.AttachmentCancelsADelayedDetachment`.

@@ -6,4 +6,7 @@
 
 **Fix.** Each pass lists the VMs whose interface is down. They stay attached, and have an error in `diagnose vm` and `blocknat_agent_unattached_vms`.
 
+**Cost.** One more lookup of each VM's link in every pass; its time was not measured. An interface that is down on purpose now counts as an unattached
+VM.
+
 **Test.** `test_interface_that_is_down_is_diagnosed_and_keeps_its_flows`.

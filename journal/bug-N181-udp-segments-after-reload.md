@@ -9,5 +9,7 @@ from a veth or a gateway port as `malformed_offload`, until it opened the interf
 
 **Limit.** Such frames are still dropped, and counted, between the reload and the first pass over the interfaces.
 
+**Cost.** One function object in each update of a veth or a gateway port, and only before Linux 6.2. The time was not measured.
+
 **Test.** `test_udp_segments_arrive_after_a_reload_before_linux_6_2`. A preloaded library makes `uname` and packet sockets act as on Linux 6.1.
 Neither the bug nor the fix was run on that kernel.

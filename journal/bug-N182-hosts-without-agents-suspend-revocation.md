@@ -10,4 +10,7 @@ whose program answers as heard was rejected: when all agents fail together, the 
 
 **Left.** A new leader counts such hosts again. If they are a mass silence, it revokes nothing and raises `RevocationSuspended` until agents return.
 
+**Cost.** The leader checks a set of such hosts at each search for hosts to revoke; the time was not measured. A mass silence is judged among fewer
+holders.
+
 **Tests.** `RevocationTest.AgentsThatFailOneByOneAreNoMassSilence` and `RevocationTest.HostCountsAsAHolderAgainAfterItsAgentReturns`.

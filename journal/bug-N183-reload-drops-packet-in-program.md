@@ -10,4 +10,7 @@ programs of commit 4d552e7, had no counted drop and is not explained.
 
 **Limit.** A DNS packet is still dropped, because the daemon would count the query or the answer a second time.
 
+**Cost.** A packet that meets the race passes through user space and is tracked twice, so later packets can overtake it. Other packets take the same
+steps as before. Nothing was measured.
+
 **Test.** Only that test, which meets the race by chance. Nothing can stop a program between its checks.

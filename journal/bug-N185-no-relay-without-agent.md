@@ -12,4 +12,6 @@ of that border lost every reply from the end of the relay on, although the host'
 
 Neither moves the host's requests, if it sends them to that border. A fix needs path checks in the kernel program.
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_relay_outlasts_the_agent_of_its_host`, expected to fail.

@@ -8,4 +8,6 @@ from its log.
 
 **Fix.** A new next hop makes every address due for a probe.
 
+**Cost.** Each new next hop causes one early probe for each rejected address.
+
 **Test.** `DirectEgressTest.NewRouteMakesRejectedAddressesBeProbedAtOnce`.

@@ -5,3 +5,5 @@
 **Cause.** A stall of over 75 ms resets BGP for 2 s, and these tests send one probe. Other tests' borders [cause such stalls](bug-N76-border-start-resets-bgp.md) when they start.
 
 **Fix.** The three cases have the mark `exclusive`, and run alone with unchanged limits. That adds about 30 s to the tests.
+
+**Cost.** About 30 s more for the tests, and none in the product.

@@ -9,4 +9,7 @@ or within 1 s of a change of its MAC address behind a `tap:` interface. Without 
 
 **Limit.** A batch whose hold starts late in that wait is still lost, on a host where holds overlap for all of it.
 
+**Cost.** A reload can start up to 4 s later, while the previous program forwards. It scans the host's VMs every 10 ms meanwhile; that time was not
+measured.
+
 **Test.** `test_reload_waits_for_the_held_request_of_a_new_guest`.

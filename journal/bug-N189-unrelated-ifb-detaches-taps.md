@@ -11,4 +11,7 @@ lists its actions in another attribute; a false match only detaches the VM, as b
 
 **Limit.** A redirect counts wherever it leads. A configured `fq` or `cake` counts even without a rate.
 
+**Cost.** Two text searches in each filter's netlink message; their time was not measured. A filter that redirects by any other means would go
+unnoticed.
+
 **Test.** `test_persistent_tap_whose_filter_cannot_redirect_keeps_the_nat_beside_a_shaped_ifb`.

@@ -11,4 +11,7 @@ wrong. 80 such changes and 40 s of reloads then lost nothing in 1.1 million roun
 
 **Limit.** The upgrade from a release whose table has other sets still replaces it.
 
+**Cost.** `nft` runs twice when the update fails, as at an upgrade that changes the sets. The time of a flush against that of a replacement was not
+measured.
+
 **Test.** `test_new_vm_keeps_the_hooks_of_the_agents_bridge_table`.

@@ -14,4 +14,6 @@ The first version also accepted a move before the fence, as a second checker sho
 
 **Limit.** `check_block_reuse` misses an early reuse between gateways of different block sizes. No schedule moves an address between such gateways.
 
+**Cost.** None in the product. The audit accepts an earlier move of an address with revoked blocks.
+
 **Tests.** Four planted violations and one permitted move in `test_checks.py`. The two failed records passed the first version, and were not kept.

@@ -6,4 +6,6 @@
 
 **Fix.** The report keeps the earliest examples. No other kind of broken flow appeared in 11 runs.
 
+**Cost.** None in the daemons, which are unchanged.
+
 **Test.** `RunResultsTest.LateExamplesOfOtherWorkersDoNotDisplaceAnEarlyOne` fails without the fix.

@@ -14,4 +14,6 @@ hosts were powered off. The other two borders became `partially_connected`.
 **Rejected.** Forgetting that reach once a border has reached most hosts during the member's silence. If the member then returns on the larger side of a
 partition, the smaller side stays healthy and loses its share, also with the current files.
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_drain_after_a_border_and_most_hosts_have_failed` is an expected failure.

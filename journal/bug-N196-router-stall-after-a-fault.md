@@ -7,4 +7,6 @@ The audit recorded that stall. It excludes such stalls only during a border's fa
 
 **Fix.** A stall counts if it begins within 300 ms of that end. The router's last change follows the repair, and the lock is polled every 100 ms. The saved record then passes.
 
+**Cost.** None in the product. The audit also excuses loss in a router's stall that begins up to 300 ms after a border's fault.
+
 **Tests.** `loss_while_router_cannot_add_a_repaired_border` must pass the audit, and `loss_during_router_stall_after_a_fault` must fail it.

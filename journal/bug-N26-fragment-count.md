@@ -4,4 +4,6 @@
 
 **Cause and fix.** The limit per datagram was 128, and is now 256. The memory limit is unchanged.
 
+**Cost.** One incomplete datagram can hold twice as many fragments, within the same memory limit. The time to reassemble it was not measured.
+
 **Test.** `ReassemblerTest.ReassemblesALargeDatagramThatWasFragmentedTwice`. The reproducer passes.

@@ -11,4 +11,6 @@ next acknowledgment. The first version failed two of W02's tests, because that a
 
 [N78](bug-N78-overtaken-acknowledgment.md) narrows this rule to retransmissions.
 
+**Cost.** An upload that continues after a false reset revives its flow only with the peer's next acknowledgment, or with a retransmission.
+
 **Test.** `tests/cluster/flows/test_aborted_uploads.py`.

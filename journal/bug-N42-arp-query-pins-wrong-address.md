@@ -16,6 +16,9 @@ Each has a line in `guests` before the VM's own. Earlier releases keep a VM's la
 
 Rejected: reopening the pin whenever the pinned address answers together with another would let a second station take a pin in use.
 
+**Cost.** Up to 16 more lines in `guests` for a VM with an unused, ambiguous pin. Until its first packet, any of the stations that answered can take
+that pin.
+
 **Tests.** `test_pinned_guest_with_its_address_on_a_macvlan_has_the_nat` and
 `test_macvlan_guest_that_joins_a_bridge_before_its_first_packet_has_the_nat` in `tests/cluster/hosts/test_guest_acceptance.py`, and
 four on ARP replies in `tests/io/device/ethernet_test.cpp`.

@@ -9,5 +9,7 @@ under libvirt 9.0. It stays declared, with its floor, until the domain starts ag
 **Fix.** A stopped domain without a NIC is a `Guest` with an empty device. Its marker matches a VM with the domain's name, gateway
 and address on an automatically numbered device.
 
+**Cost.** The marker of a stopped domain matches any automatically numbered device, not only the one that the guest had.
+
 **Test.** `test_declaration_of_the_previous_hook_is_deleted_when_its_guest_stops` in
 `tests/cluster/hosts/test_guest_acceptance.py`.

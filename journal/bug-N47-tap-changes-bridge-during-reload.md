@@ -10,4 +10,6 @@ queued, until the first pass.
 
 **Not covered.** 3ece287 saves no bridge, so a move during the one reload that upgrades from it goes unnoticed.
 
+**Cost.** Two more integers for each VM in the saved state.
+
 **Test.** `test_no_reply_follows_a_tap_that_changes_its_bridge_during_a_reload` in `tests/cluster/hosts/test_guest_acceptance.py`.

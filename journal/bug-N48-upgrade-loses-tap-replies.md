@@ -8,4 +8,6 @@ receives a stream. 1 to 12 replies are lost, about a millisecond's worth. The fl
 
 **Fix.** `attach_device` starts the monitor for every TAP of the agent, and waits for the links if the TAP is imported.
 
+**Cost.** A reloaded agent with a `tap:` VM waits for one list of the links before it continues. The time was not measured.
+
 **Test.** `test_upgrade_loses_no_reply_on_the_agents_tap` in `tests/cluster/hosts/test_guest_acceptance.py`.

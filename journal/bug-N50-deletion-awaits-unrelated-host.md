@@ -11,4 +11,6 @@ host ends this with its fence, and an isolated one never does. It also happens t
 **Limit.** A controller knows no deletion from before the checkpoint that it started from. It therefore still awaits a host that has been
 disconnected since then, which errs on the safe side.
 
+**Cost.** That of R01: each controller keeps a name and a host for each VM.
+
 **Test.** `test_repeated_deletion_ignores_an_unrelated_host`.

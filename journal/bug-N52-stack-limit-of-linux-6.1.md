@@ -7,4 +7,6 @@
 **Fix.** The copy of the tracked words is in the per-CPU context, and the frame has 288 bytes again. On 6.1, 48 tests of `fastpath_test` pass and the 6 for tcx are skipped;
 the differential, concurrency and UDP opening tests were not run there.
 
+**Cost.** The per-CPU context is larger by that copy. The effect on the packet rate was not measured.
+
 **Test.** `tests/architecture/test_bpf_stack.py`, from commit 967fd65, adds up the frames as that kernel does. It computed 576 bytes without the fix.

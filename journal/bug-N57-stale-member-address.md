@@ -9,5 +9,7 @@ are checked for duplicates before the identity registry resolves them. The test 
 **Fix.** The procedure now updates the former addresses first, and the test follows it. The check for duplicates stays: the
 controllers tell their peers apart by the configured address.
 
+**Cost.** One more step in the procedure for growth.
+
 **Test.** `test_documented_growth_accepts_the_former_address_of_a_replaced_controller` in
 `tests/cluster/operations/test_credential_procedures.py`.

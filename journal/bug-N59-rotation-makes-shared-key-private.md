@@ -8,5 +8,7 @@ group alone could be set, and the key keeps the mode 0600.
 
 **Fix.** If the owner cannot be set, the group alone is, and then the mode. The user who renewed owns the file. ACLs are not copied.
 
+**Cost.** The key's owner changes to the user who renewed it.
+
 **Test.** `test_rotation_by_a_group_member_keeps_the_key_readable_by_the_group` in
 `tests/cluster/operations/test_credential_procedures.py`.

@@ -12,5 +12,7 @@ It selects the previous hosts of deleted and moved VMs after the commit too, fro
 
 **Rejected.** A read barrier before each write with `wait`, which costs a 503 whenever the barrier times out.
 
+**Cost.** One more lookup for each such VM in a request with `wait`; its time was not measured.
+
 **Test.** `test_lagging_follower_waits_for_the_host_of_a_new_vm` and
 `test_lagging_follower_waits_for_the_new_host_of_a_deleted_vm`.

@@ -10,4 +10,6 @@ error, a restarted border exited because it could not open `border.lock`. After 
 **Limit.** A `border.state` that cannot be synced counts as an empty disk, so the border then needs a controller or a
 peer for its lease map.
 
+**Cost.** None.
+
 **Test.** `test_border_starts_on_a_file_system_that_an_error_has_made_read_only`.

@@ -9,4 +9,7 @@ look alike, and the agent also uses the one that lacks its new leases.
 **Fix.** The hosts' echoes no longer count as evidence, only a controller does. Agents that answer echoes probe the borders themselves, so O10 does not need them, and its reproducer still passes.
 With two borders, a cut-off border still accuses its peer, as in 3ece287.
 
+**Cost.** With three or more borders, one that hears no controller and no peer sends no notices, so its hosts detect a failure of those peers only
+with their own probes.
+
 **Test.** `test_new_leases_pass_while_a_border_reaches_only_the_hosts`.

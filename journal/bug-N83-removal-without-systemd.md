@@ -7,4 +7,6 @@
 **Fix.** It runs it on every host with an agent's configuration. An agent that still runs holds its lock, so the command then prints
 an error and changes nothing.
 
+**Cost.** Without systemd, a removal now also ends the flows that the kernel programs still forwarded.
+
 **Test.** `tests/cluster/operations/test_package_removal.py`.

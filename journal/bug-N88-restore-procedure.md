@@ -5,3 +5,5 @@
 The procedure erased only borders and hosts, and `cluster init` refuses a machine that already belongs to a cluster.
 
 **Fix.** Its first step includes the controllers. Only the manual changed, so there is no test.
+
+**Cost.** None.

@@ -9,4 +9,7 @@ moves the old bucket. That tree starts from the VM's total instead, which lands 
 
 **Limit.** Destinations whose buckets merge share one counter from then on, so all but one of them skip ahead once.
 
+**Cost.** While a table moves, one more bucket lookup for each packet that gets an identification, and one comparison for each pair of overlapping
+buckets. The time was not measured.
+
 **Test.** `TableMoveTest.IdentificationsContinueInAResizedTable`.

@@ -8,4 +8,6 @@
 cannot fit. A failed member's directory is deleted at once. A check before the start would have had to guess whether etcd
 gets its preallocated 64 MB, without which it also runs.
 
+**Cost.** A joining learner polls its free space. A controller whose disk cannot hold the database stays out of the store.
+
 **Test.** `test_learner_without_space_for_the_database_gives_up_its_slot`.

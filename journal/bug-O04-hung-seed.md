@@ -8,4 +8,7 @@
 not grow. After 5 s of that, the member is replaced. A shorter fixed timeout would never load a large database on a slow
 disk. One that doubles would let a broken learner hold its slot for longer each time.
 
+**Cost.** A starting member's threads and database size are sampled; the time was not measured. A member that is paused for 5 s is replaced, although
+it might have resumed.
+
 **Test.** `test_cold_start_replaces_a_member_that_makes_no_progress`, cases `hung_seed` and `hung_learner`.

@@ -6,4 +6,6 @@
 
 **Fix.** The learner is idle, so the stall detection of [O04](bug-O04-hung-seed.md) replaces it after 5 s.
 
+**Cost.** The removed learner still waits 5 s.
+
 **Test.** `test_cold_start_replaces_a_member_that_makes_no_progress[removed_learner]`.

@@ -15,6 +15,8 @@ too. A controller that has heard fewer than a majority of logs for 1.5 s now say
 does not count if its log is fresher, so it is treated like one that is not heard. That let an empty disk
 propose when it waited for nobody, which crashed the simulation; a proposal now needs a log (`EmptyDiskNeverSeeds`).
 
+**Cost.** A superseded seed waits 100 ms to 3.2 s before it proposes again, which can lengthen a cold start.
+
 **Tests.** `RecoveryCoreTest.RelaysTheSeedThatCountsIt`, `DefersToASeedThatItCannotHear` and
 `NeitherAwaitsNorCountsAFresherLogThatLacksAMajority`. The simulation's
 `cut_controller_link` runs the case too, but did not show the livelock without the fix in a short search.

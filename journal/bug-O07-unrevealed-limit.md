@@ -6,4 +6,6 @@
 
 **Fix.** Those markers are exempt from the limit. A leader appends at most two before the watermark can advance.
 
+**Cost.** The log can exceed the limit by two entries.
+
 **Test.** `WitnessTest.ThirdOfTheBordersRevealsAtTheLimitOfUnrevealedEntries`.

@@ -11,4 +11,6 @@ directory was deleted as unused, and `--bootstrap` replaced it with an empty log
 **Rejected.** Taking the promise from the log's epoch would make it an old disk, of which the failure model allows one. A
 checksum field would go stale under an earlier release, which copies unknown fields when it rewrites the file.
 
+**Cost.** The controller must rejoin, and counts as one of the failure model's empty disks. Its old directories use disk space until then.
+
 **Test.** `test_log_stays_until_a_controller_with_a_corrupt_state_file_has_rejoined`.

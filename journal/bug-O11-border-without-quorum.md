@@ -13,4 +13,6 @@ again, which breaks P1 and P2, so the waits stay.
 The first and the third could be traded for other waits: if no fence ever skipped the witnesses or a border, a dead
 node would stop all reclamation instead.
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_running_border_forwards_an_established_flow`, which is expected to fail.

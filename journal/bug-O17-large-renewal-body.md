@@ -4,4 +4,6 @@
 
 **Cause and fix.** Only anonymous clients had a small limit. `join` and `renew` now refuse more than 64 KiB before they parse.
 
+**Cost.** None for a valid request, which has about 2 KiB.
+
 **Test.** `test_large_renewal_is_rejected_before_it_is_parsed`.

@@ -5,4 +5,6 @@
 **Cause and fix.** The number's parser accepts any count of digits, and the text is stored as given. Validation now limits it
 to 63 characters. The parser is unchanged, so that stored VMs keep working.
 
+**Cost.** A declaration with a longer `interface` is refused, also if such a VM is already stored.
+
 **Test.** `test_long_interface_is_rejected`.

@@ -4,4 +4,6 @@
 
 **Cause and fix.** The CLI always sent the key. It now leaves out the default.
 
+**Cost.** None.
+
 **Test.** `ManifestTest.EncodesEgressOnlyIfItIsDirect`.

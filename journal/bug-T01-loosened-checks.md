@@ -2,6 +2,8 @@
 
 A reviewer, a model, found these in the history. Each restored check of the audit has a planted violation that the loosened one accepted.
 
+**Cost.** The restored workloads are larger, and one more test runs alone. The added time was not measured.
+
 | Entry | Loosened check | Now |
 | --- | --- | --- |
 | K12 | The starvation scenario had 80 hosts. | It has 150 again (O09). |

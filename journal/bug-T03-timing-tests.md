@@ -12,3 +12,5 @@ suite's own load, and no fault of the product: a starved daemon still loses repl
 
 With two suites running at once, the audit's `stopped_agents` schedule failed once: a connection got no answer for 2.3 s after its agent had restarted. `/readyz`
 had succeeded 1.6 s before the agent opened its VMs' interfaces, while the routing lock was contended. That early readiness is [N148](bug-N148-ready-before-interfaces.md).
+
+**Cost.** The `exclusive` tests run one after another, which lengthens the suite. The added time was not measured.

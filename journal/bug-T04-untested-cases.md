@@ -23,3 +23,5 @@ Each of the others now has a test that fails without it.
 | R04 | A VM that has created no flow is reported. | `ListsAVmThatHasCountersButHasCreatedNoFlow` |
 
 Not tried: O15's scan of only the selected VMs, which changes a query's duration and not its answer.
+
+**Cost.** None in the product. The added test time was not measured.

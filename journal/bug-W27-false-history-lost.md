@@ -8,4 +8,6 @@ later epoch. An agent of that epoch then reported to the seed, which stopped all
 **Fix.** That of [W07](bug-W07-minority-store-quorum.md): the read now needs a majority of the declared controllers.
 Ignoring agents of a later epoch instead would have hidden a real loss, after every disk was rolled back.
 
+**Cost.** That of W07.
+
 **Tests.** `test_seed_that_nobody_has_joined_is_no_quorum`, and the simulation's `isolate_store_quorum`.

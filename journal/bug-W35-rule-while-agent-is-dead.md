@@ -16,4 +16,6 @@ Only the fourth of these options was built:
 | Always use the gateway port | One line in `select_packet_path`, with which the test below passed (one run). But a bridged VM then has no NAT without `nft`, waits for STP at each start, and loses up to a quarter of its throughput in the table of docs/host-policy.md. An `nft flush ruleset` while the agent is dead would stop every VM. |
 | Keep an idle gateway port for each VM, which the program uses once the daemon is late | The likely fix. It needs the pair and `nft` on every host, and two interfaces in `VmPort`. |
 
+**Cost.** None while it is open: nothing changed.
+
 **Test.** `test_rule_that_is_added_while_the_agent_is_dead_applies` in `tests/cluster/hosts/test_host_policy.py`, expected to fail.
