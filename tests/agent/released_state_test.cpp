@@ -1,4 +1,4 @@
-// The agent opens the memory and the files that commit 3ece287 leaves to its successor.
+// The agent opens the memory and the files that a release leaves to its successor.
 
 #include <gtest/gtest.h>
 
@@ -11,15 +11,19 @@
 namespace blocknat::agent {
 namespace {
 
-constexpr const char* kReleaseDirectory = "tests/formats/3ece287";
 constexpr std::uint16_t kSourcePort = 4000;
 
-std::string read_sample(const char* name) {
-  return read_file(std::filesystem::path(kReleaseDirectory) / name).value();
-}
-
-class ReleasedStateTest : public testing::Test, public AgentHarness {
+// The parameter is the name of a release in tests/formats.
+class ReleasedStateTest : public testing::TestWithParam<const char*>, public AgentHarness {
  protected:
+  static std::filesystem::path get_release_directory() {
+    return std::filesystem::path("tests/formats") / GetParam();
+  }
+
+  static std::string read_sample(const char* name) {
+    return read_file(get_release_directory() / name).value();
+  }
+
   void SetUp() override {
     start_with_lease();
     vm_index_ = table_store->list_vms().at(0);
@@ -28,8 +32,10 @@ class ReleasedStateTest : public testing::Test, public AgentHarness {
   nat::VmIndex vm_index_{};
 };
 
+using StateRecorderTest = ReleasedStateTest;
+
 // tests/formats/record_release.py runs this.
-TEST_F(ReleasedStateTest, DISABLED_RecordsTheStateOfThisRelease) {
+TEST_F(StateRecorderTest, DISABLED_RecordsTheStateOfThisRelease) {
   const std::uint16_t public_port = send_request(kSourcePort).value().public_endpoint.port;
   const flow::VmState& state = *table_store->find_state(vm_index_);
   const flow::Bucket* buckets = table_store->find_table(vm_index_, state.tables.current_table);
@@ -41,7 +47,7 @@ TEST_F(ReleasedStateTest, DISABLED_RecordsTheStateOfThisRelease) {
   ASSERT_TRUE(write_file_durably("agent.port", std::to_string(public_port)));
 }
 
-TEST_F(ReleasedStateTest, SuccessorKeepsTheFlow) {
+TEST_P(ReleasedStateTest, SuccessorKeepsTheFlow) {
   const std::string state_bytes = read_sample("agent.vm_state");
   const std::string table_bytes = read_sample("agent.table");
   const auto public_port = static_cast<std::uint16_t>(std::stoi(read_sample("agent.port")));
@@ -66,14 +72,16 @@ TEST_F(ReleasedStateTest, SuccessorKeepsTheFlow) {
   EXPECT_EQ(send_request(kSourcePort).value().public_endpoint, request.public_endpoint);
 }
 
-TEST(ReleasedDeclarationTest, ListsTheVmOfItsHostOnly) {
+TEST_P(ReleasedStateTest, DeclarationListsTheVmOfItsHostOnly) {
   EventLoop loop;
-  const auto config = DeclarationFile(loop, kReleaseDirectory, "host-0").load_declaration();
+  const auto config = DeclarationFile(loop, get_release_directory(), "host-0").load_declaration();
 
   ASSERT_EQ(config.value().vms_size(), 1);
   EXPECT_EQ(config.value().vms(0).name(), "vm-0");
-  EXPECT_FALSE(DeclarationFile(loop, kReleaseDirectory, "host-1").load_declaration());
+  EXPECT_FALSE(DeclarationFile(loop, get_release_directory(), "host-1").load_declaration());
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest, testing::Values("3ece287", "0.2.0"));
 
 }  // namespace
 }  // namespace blocknat::agent
