@@ -13,4 +13,5 @@ programs of commit 4d552e7, had no counted drop and is not explained.
 **Cost.** A packet that meets the race passes through user space and is tracked twice, so later packets can overtake it. Other packets take the same
 steps as before. Nothing was measured.
 
-**Test.** Only that test, which meets the race by chance. Nothing can stop a program between its checks.
+**Tests.** That test meets the race only by chance, and nothing can stop a program between its checks. `ChangeOfThePortDuringATranslationDropsNoPacket` therefore
+changes the port in a loop on another thread. It failed 20 of 20 runs without the fix.

@@ -1,5 +1,6 @@
 // What the agent's programs must refuse by themselves, as when the daemon is paused.
 
+#include "agent/flow/shared_memory.h"
 #include "io/clock.h"
 #include "packet/build.h"
 #include "protocol/tunnel.h"
@@ -122,6 +123,26 @@ TEST_F(AgentProgramTest, FlowContinuesOnTheNextInterfaceOfItsVm) {
   EXPECT_FALSE(forwards_request(request_));
   EXPECT_TRUE(forwards_request(request_, kFirstVmInterface + 1));
   EXPECT_TRUE(forwards_reply(reply_));
+}
+
+/// A reload changes the port like this. Without a second CPU, few packets meet a change.
+TEST_F(AgentProgramTest, ChangeOfThePortDuringATranslationDropsNoPacket) {
+  open_flow();
+  const std::jthread writer([this](const std::stop_token& stop_token) {
+    const std::span ports = agent_->get_maps().vm_ports.get_elements<VmPort>();
+    VmPort& port = *std::ranges::find(ports, 1U, &VmPort::vm_id);
+    while (!stop_token.stop_requested()) {
+      flow::add_shared(port.version, 2);  // An odd version keeps the port enabled.
+    }
+  });
+  int request_race_count = 0;
+  int reply_race_count = 0;
+  for (int round = 0; round < 100'000 && std::min(request_race_count, reply_race_count) < 10;
+       ++round) {
+    request_race_count += forwards_request(request_) ? 0 : 1;
+    reply_race_count += forwards_reply(reply_) ? 0 : 1;
+  }
+  EXPECT_EQ(agent_->read_program_counters().dropped_packets, 0U);
 }
 
 TEST_F(AgentProgramTest, DetachedVmGetsNothingEvenIfAnotherTakesItsInterface) {
