@@ -25,6 +25,7 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
       agent_publisher_(log_.get_revealed_state(), output),
       queries_(agent_publisher_, peers_),
       election_(options_, peers_, loader_, current_time),
+      start_time_(current_time),
       current_time_(current_time),
       tick_time_(current_time) {
   log_.add_observer(agent_publisher_);

@@ -142,6 +142,7 @@ class ControllerCore : public ControlPlane {
   LeaderElection election_;
   std::unique_ptr<Leader> leader_;
 
+  MonotonicTime start_time_;
   MonotonicTime current_time_;
   MonotonicTime tick_time_;
   /// When the process last started or resumed.

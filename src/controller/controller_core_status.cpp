@@ -31,6 +31,7 @@ ControllerStatistics ControllerCore::get_statistics() const {
 ClusterStatus ControllerCore::get_cluster_status() const {
   ClusterStatus status{.name = options_.name,
                        .is_ready = is_ready_,
+                       .uptime = current_time_ - start_time_,
                        .committed_revision = log_.get_committed_revision(),
                        .revealed_revision = log_.get_revealed_revision(),
                        .alerts = get_alerts(),
@@ -42,6 +43,7 @@ ClusterStatus ControllerCore::get_cluster_status() const {
                                 .is_reachable = true,
                                 .committed_revision = log_.get_committed_revision(),
                                 .durable_revision = to_revision(store_status_.local_head),
+                                .revealed_revision = log_.get_revealed_revision(),
                                 .release = get_version()});
   for (const Peer& peer : peers_.get_peers()) {
     status.controllers.push_back(
@@ -49,6 +51,7 @@ ClusterStatus ControllerCore::get_cluster_status() const {
          .is_reachable = peer.is_reachable(current_time_),
          .committed_revision = from_proto(peer.status.committed_revision()),
          .durable_revision = from_proto(peer.status.durable_revision()),
+         .revealed_revision = from_proto(peer.status.revealed_revision()),
          .release = peer.status.boot_id() != 0 ? get_release(peer.status.node_version()) : ""});
   }
   std::ranges::sort(status.controllers, {}, &ControllerStatus::name);

@@ -14,13 +14,21 @@ using controller::TestRegion;
 /// Restores the backup of a region with three borders.
 class RestoreRouteTest : public testing::Test, store::StoreService {
  protected:
-  /// Returns the number of border members in the log that `control_plane` gives to the store.
-  std::size_t count_restored_members(const controller::ControlPlane& control_plane) {
+  /// Returns whether `control_plane` gives a log to the store. Otherwise it must answer with 503.
+  bool accepts_restore(const controller::ControlPlane& control_plane) {
+    restored_log_.reset();
     Router router;
     add_backup_routes(router, control_plane, *this);
     HttpRequest request{.method = "POST", .target = "/v1/restore?confirm=true", .body = backup_};
     request.peer = PeerIdentity{.role = Role::Admin, .name = "client"};
-    router.dispatch_request(request, [](const HttpResponse& /*response*/) {});
+    router.dispatch_request(request,
+                            [](const HttpResponse& response) { EXPECT_EQ(response.status, 503); });
+    return restored_log_.has_value();
+  }
+
+  /// Returns the number of border members in the log that `control_plane` gives to the store.
+  std::size_t count_restored_members(const controller::ControlPlane& control_plane) {
+    EXPECT_TRUE(accepts_restore(control_plane));
     return restored_log_.value().contents.border_names.size();
   }
 
@@ -29,6 +37,16 @@ class RestoreRouteTest : public testing::Test, store::StoreService {
         .value()
         .get_leases()
         .get_probation_duration(address);
+  }
+
+  /// Restarts a controller of `small_region` that then loads no log and hears no border.
+  void restart_without_state(std::size_t index) {
+    const std::string name = fmt::format("controller-{}", index);
+    small_region.storeless_controllers.insert(name);
+    for (controller::TestBorder& border : small_region.borders) {
+      border.unreachable_controllers.insert(name);
+    }
+    small_region.start_controller(index);
   }
 
   TestRegion small_region;
@@ -83,6 +101,37 @@ TEST_F(RestoreRouteTest, KeepsTheTimeoutsThatOnlyABorderKnowsForTheirAddresses) 
 
   EXPECT_EQ(get_restored_probation(controller::kShopAddress), 1h + controller::kReuseDelay);
   EXPECT_EQ(get_restored_probation(controller::kBankAddress), controller::kQuarantine);
+}
+
+TEST_F(RestoreRouteTest, ControllerWithoutTheStateDefersToAPeerThatHasIt) {
+  restart_without_state(0);
+  restart_without_state(1);
+  small_region.run_for(10s);
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(0)));
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(2)));
+
+  small_region.kill_controller(2);
+  small_region.run_for(1s);
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
+}
+
+TEST_F(RestoreRouteTest, ControllerThatStartsWithoutTheStateAwaitsABordersReport) {
+  proto::BorderReport report = small_region.borders[0].report;
+  *report.mutable_border_membership() =
+      small_region.get_leader().get_state().get_border_membership();
+  for (std::size_t index = 0; index < 3; ++index) {
+    restart_without_state(index);
+  }
+  small_region.run_for(2s);
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(0)));
+
+  small_region.get_controller(0).handle_border_report(1, small_region.borders[0].name, report,
+                                                      small_region.get_time());
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
+
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(1)));
+  small_region.run_for(2s);
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(1)));
 }
 
 }  // namespace

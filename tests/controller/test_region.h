@@ -101,6 +101,7 @@ class TestRegion {
   std::size_t get_leader_index();
   ControllerCore& get_leader() { return get_controller(get_leader_index()); }
   const LeaseMap& get_leases() { return get_leader().get_state().get_leases(); }
+  MonotonicTime get_time() const { return current_time_; }
   bool has_alert(const std::string& name);
 
   proto::ApplyRequest manifest;

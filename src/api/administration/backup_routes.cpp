@@ -12,6 +12,10 @@
 namespace blocknat::api {
 namespace {
 
+/// The time that running borders and peers get to report to a controller that has started. It is
+/// below ApiClient::Options::retry_timeout.
+constexpr Duration kFirstReportTimeout = 3s;
+
 void save_backup(const controller::ControlPlane& control_plane, const Request& /*request*/,
                  const Responder& respond) {
   if (const controller::ClusterStatus status = control_plane.get_cluster_status();
@@ -42,6 +46,25 @@ void override_store(store::StoreService& store, std::optional<store::RestoredLog
   });
 }
 
+/// Throws if another node may have a state of a later epoch than `replaced_revision`, whose
+/// timeouts and border members a restore must keep (P1). The client then retries, and the
+/// controller with the latest epoch accepts.
+void require_replaced_state(const controller::ClusterStatus& status,
+                            const Revision& replaced_revision) {
+  for (const controller::ControllerStatus& other : status.controllers) {
+    if (other.is_reachable && other.revealed_revision.epoch > replaced_revision.epoch) {
+      throw ApiError(ErrorCode::Unavailable,
+                     "controller {} lacks the state that the restore replaces; send it to {}",
+                     status.name, other.name);
+    }
+  }
+  if (replaced_revision == Revision() && status.uptime < kFirstReportTimeout) {
+    throw ApiError(ErrorCode::Unavailable,
+                   "controller {} has just started, and awaits the state of the other nodes",
+                   status.name);
+  }
+}
+
 void restore_backup(const controller::ControlPlane& control_plane, store::StoreService& store,
                     const Request& request, const Responder& respond) {
   const Backup backup = require_valid("body", decode_backup(request.body));
@@ -61,6 +84,7 @@ void restore_backup(const controller::ControlPlane& control_plane, store::StoreS
       membership = border.membership;
     }
   }
+  require_replaced_state(control_plane.get_cluster_status(), replaced_revision);
   inherit_border_membership(replaced_revision, membership, snapshot);
   store::RestoredLog log{
       controller::describe_seed(backup.state.get_revision(), snapshot.border_membership()),

@@ -89,6 +89,7 @@ struct ControllerStatus {
   bool is_reachable = false;
   Revision committed_revision;
   Revision durable_revision;
+  Revision revealed_revision;
   /// Empty if the controller has not been heard.
   std::string release;
 };
@@ -106,6 +107,8 @@ struct ClusterStatus {
   std::string leader;
   /// The state is loaded and the watermark is established. Before that, get_state() is stale.
   bool is_ready = false;
+  /// Time since this controller's process started.
+  Duration uptime{};
   Revision committed_revision;
   Revision revealed_revision;
   std::vector<ControllerStatus> controllers;
