@@ -4,6 +4,20 @@
 #include <tuple>
 
 namespace blocknat {
+namespace {
+
+/// 2024-01-01. With the Unix epoch, the sum of three controllers' generations would overflow.
+constexpr std::int64_t kGenerationEpochUnixSeconds = 1'704'067'200;
+/// Leaves 2^31 increments after a revocation by a clock that is far ahead.
+constexpr std::int64_t kMaxClockGeneration = std::int64_t{1} << 31;
+
+}  // namespace
+
+std::uint32_t compute_next_generation(std::uint32_t current_generation, std::int64_t unix_ms) {
+  const std::int64_t clock_generation = std::clamp<std::int64_t>(
+      unix_ms / 1000 - kGenerationEpochUnixSeconds, 0, kMaxClockGeneration);
+  return std::max(current_generation + 1, static_cast<std::uint32_t>(clock_generation));
+}
 
 bool IdentityRegistry::merge_record(const IdentityRecord& record) {
   const IdentityRecord current = get_record(record.role, record.name);

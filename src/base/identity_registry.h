@@ -21,6 +21,11 @@ struct IdentityRecord {
   std::vector<Ipv4Address> addresses;
 };
 
+/// Returns the generation of a revocation at `unix_ms`: the seconds since 2024, but at least
+/// `current_generation` + 1. It thus also exceeds those of earlier revocations that a registry from
+/// an old copy lacks.
+std::uint32_t compute_next_generation(std::uint32_t current_generation, std::int64_t unix_ms);
+
 /// Certificate revocations and controller replacements. Records only advance, so copies converge
 /// when they are merged in any order, without the store, which must be repairable through them.
 class IdentityRegistry {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 namespace blocknat {
 namespace {
@@ -15,6 +16,33 @@ TEST(IdentityRegistryTest, RevokesOnlyEarlierGenerationsOfTheSameRoleAndName) {
   EXPECT_FALSE(registry.is_revoked({.role = Role::Agent, .name = "node", .generation = 2}));
   EXPECT_FALSE(registry.is_revoked({.role = Role::Border, .name = "node"}));
   EXPECT_FALSE(registry.is_revoked({.role = Role::Agent, .name = "other"}));
+}
+
+constexpr std::int64_t kUnixMsIn2027 = 1'800'000'000'000;
+
+TEST(IdentityRegistryTest, NextGenerationExceedsThatOfALostRevocation) {
+  const std::uint32_t lost_generation = compute_next_generation(0, kUnixMsIn2027);
+  EXPECT_GT(compute_next_generation(0, kUnixMsIn2027 + 1000), lost_generation);
+}
+
+TEST(IdentityRegistryTest, GenerationIncreasesWithAnyClock) {
+  using Limits = std::numeric_limits<std::int64_t>;
+  std::uint32_t generation = 0;
+  for (const std::int64_t unix_ms : {Limits::min(), std::int64_t{0}, kUnixMsIn2027, kUnixMsIn2027,
+                                     Limits::max(), Limits::max(), kUnixMsIn2027}) {
+    const std::uint32_t next_generation = compute_next_generation(generation, unix_ms);
+    EXPECT_GT(next_generation, generation) << "unix_ms=" << unix_ms;
+    generation = next_generation;
+  }
+}
+
+TEST(IdentityRegistryTest, ReplacementCountIncreasesWithEachOfFiveControllers) {
+  IdentityRegistry registry;
+  for (const char* name : {"a", "b", "c", "d", "e"}) {
+    const std::uint32_t previous_count = registry.get_replacement_count();
+    registry.merge_record({Role::Controller, name, compute_next_generation(0, kUnixMsIn2027)});
+    EXPECT_GT(registry.get_replacement_count(), previous_count);
+  }
 }
 
 TEST(IdentityRegistryTest, ConvergesInEveryMergeOrder) {

@@ -167,11 +167,13 @@ void IdentityService::advance_generation(const IdentityRecord& identity, const s
     const auto registry = options_.credentials.tls.get_registry();
     IdentityRecord record = registry->get_record(identity.role, identity.name);
     try {
-      if (++record.generation == 1 &&
+      if (record.generation == 0 &&
           registry->get_record_count() >= IdentityRegistry::kMaxRecordCount) {
         throw ApiError(ErrorCode::Conflict, "the limit of {} revoked identities is reached",
                        IdentityRegistry::kMaxRecordCount);
       }
+      record.generation =
+          compute_next_generation(record.generation, options_.clock->get_unix_milliseconds());
       edit_record(record, reached_names);
       publish_record(record, respond);
       spdlog::info("actor={} revoked {} {} below generation {}", actor, to_string(record.role),

@@ -6,12 +6,12 @@ import json
 import shutil
 import ssl
 import subprocess
+import time
 
 import pytest
 
 from dev_cluster import wait_until
 from installed_cluster import InstalledCluster
-from known_bugs import assert_fixed, mark_known_bug
 from repository import BINARY_DIRECTORY
 
 
@@ -166,10 +166,10 @@ def test_revocation_covers_a_readmission_that_a_copy_of_the_configuration_lacks(
     assert is_rejected(cluster, credentials)
 
 
-@mark_known_bug("N173", "a revocation misses a readmitted certificate that rebuilt controllers have never seen")
 def test_revocation_covers_an_idle_readmission_that_a_copy_of_the_configuration_lacks(cluster):
     _, credentials = readmit_client_and_lose_the_revocation(cluster)
+    time.sleep(1)  # Generations have a resolution of 1 s, and this rebuild may have been faster.
 
     cluster.admin.run_cli("certificate", "revoke", "orchestrator", "alice")
 
-    assert_fixed(is_rejected(cluster, credentials), "the revoked certificate is accepted")
+    assert is_rejected(cluster, credentials)
