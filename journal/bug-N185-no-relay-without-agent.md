@@ -10,7 +10,7 @@ of that border lost every reply from the end of the relay on, although the host'
 | Keep a relay until the host answers a direct echo | It covers no cut after the agent's death. The relay of an agent of an earlier release would never end, and nothing moves it if its peer loses the host ([N145](bug-N145-stale-relay.md)). |
 | Relay for a silent host whose kernel echo only a peer receives | The leader names silent hosts after 10 s, and P4 allows 2 s. |
 
-Neither moves the host's requests, if it sends them to that border. A fix needs path checks in the kernel program.
+Neither moves the host's requests, if it sends them to that border ([N197](bug-N197-no-failover-without-agent.md)). A fix needs path checks in the kernel program.
 
 **Cost.** None while it is open: nothing changed.
 

@@ -81,3 +81,29 @@ def test_relay_outlasts_the_agent_of_its_host(create_cluster):
         assert_fixed(cluster.get_metric("border-0", "blocknat_border_relayed_hosts") == 1, "the relay has ended")
         time.sleep(0.1)
     wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
+
+
+@mark_known_bug("N197", "only an agent detects a failed path from its host to a border")
+def test_requests_avoid_a_border_that_a_host_without_its_agent_cannot_reach(create_cluster):
+    cluster = create_cluster().start("--agent-argument=--fast-path=on")
+    server = cluster.create_socket("internet", socket.SOCK_DGRAM)
+    server.bind(SERVER)
+    clients = cluster.call_in("vm-0", lambda: [socket.socket(type=socket.SOCK_DGRAM) for _ in range(FLOW_COUNT)])
+    wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT
+               and cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="outbound"))
+    addresses = {name: node["address"] for name, node in cluster.get_nodes().items()}
+    cluster.run_cli("dev", "kill", "host-0")
+    wait_until(lambda: count_answered_flows(clients, server) == FLOW_COUNT)
+
+    # The host uses at least one of the borders.
+    for border_name in ["border-0", "border-1", "border-2"]:
+        cluster.run_in("underlay", "nft", f"""table bridge cut {{ chain drops {{ type filter hook forward priority 0;
+            ip saddr {addresses["host-0"]} ip daddr {addresses[border_name]} drop; }}; }}""")
+        cut_time = last_loss_time = time.monotonic()
+        # A false notice after a stall diverts the requests too, but for at most 5 s.
+        while time.monotonic() < last_loss_time + 6:
+            if (answered_count := count_answered_flows(clients, server)) < FLOW_COUNT:
+                last_loss_time = time.monotonic()
+                assert_fixed(last_loss_time < cut_time + 3, f"answered_count={answered_count} without {border_name}")
+            time.sleep(0.1)
+        cluster.run_in("underlay", "nft", "delete", "table", "bridge", "cut")
