@@ -93,6 +93,9 @@ void BorderDaemon::shut_down() {
 void BorderDaemon::send_report(const proto::BorderReport& report) {
   proto::BorderHealth health;
   health.set_condition(std::string(to_string(core_.get_condition())));
+  if (!tun_services_ || !tun_services_->bfd_responder.has_missing_sessions()) {
+    health.set_routing_state(static_cast<std::uint32_t>(core_.get_routing_state()));
+  }
   if (const auto& routing = bird_monitor_.get_status()) {
     *health.mutable_routing() = *routing;
   }

@@ -184,14 +184,17 @@ void BorderCore::reconcile(MonotonicTime current_time) {
   // the state that names the other address may be outdated.
   if (!is_member_at_other_address() || !has_controller(current_time)) {
     // Before the report, which lets a grant be used: peers without a controller need it first.
-    gossip_.send_messages(replica_,
-                          {.offers_disk = offers_disk(current_time),
-                           .is_caught_up = is_caught_up(),
-                           .is_forwarding = is_forwarding(),
-                           .has_controller = has_controller(current_time),
-                           .is_preferred = condition_ == BorderCondition::Healthy,
-                           .heard_border_count = count_heard_borders(current_time)},
-                          current_time, outputs_);
+    gossip_.send_messages(
+        replica_,
+        {.offers_disk = offers_disk(current_time),
+         .is_caught_up = is_caught_up(),
+         .is_forwarding = is_forwarding(),
+         .has_controller = has_controller(current_time),
+         .is_preferred = condition_ == BorderCondition::Healthy,
+         .is_partially_connected = condition_ != BorderCondition::Drained &&
+                                   routing_state_ == link::HelloState::PartiallyConnected,
+         .heard_border_count = count_heard_borders(current_time)},
+        current_time, outputs_);
   }
   if (current_time >= next_report_time_) {
     send_report(current_time);
@@ -325,6 +328,7 @@ void BorderCore::update_condition(MonotonicTime current_time) {
   if (std::exchange(condition_, condition) != condition) {
     next_report_time_ = kImmediately;
   }
+  routing_state_ = evaluate_routing_state(current_time);
   if (is_forwarding() != was_forwarding) {
     outputs_.mirror_forwarding(is_forwarding());
   }
@@ -354,6 +358,23 @@ BorderCondition BorderCore::evaluate_condition(MonotonicTime current_time) const
     return path_condition_;
   }
   return reach_.reaches_hosts() ? BorderCondition::Healthy : BorderCondition::HostsUnreachable;
+}
+
+link::HelloState BorderCore::evaluate_routing_state(MonotonicTime current_time) const {
+  const link::HelloState state =
+      std::min(border::get_routing_state(condition_), reach_.get_max_state());
+  if (condition_ != BorderCondition::Drained || state != link::HelloState::PartiallyConnected) {
+    return state;
+  }
+  // A drain must move the traffic to a peer of equal priority, unless only this border reaches
+  // hosts. That peer also keeps the traffic from the borders that are disconnected.
+  const bool reaches_any_host = get_delivery_percent(shared_state_.get_observations()) > 0;
+  const bool has_equal_peer = std::ranges::any_of(gossip_.get_peers(), [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.is_alive(current_time) && peer.is_partially_connected &&
+           (peer.reach_percent > 0 || !reaches_any_host);
+  });
+  return has_equal_peer ? link::HelloState::Disconnected : state;
 }
 
 std::vector<Endpoint> BorderCore::list_forwarding_peers(MonotonicTime current_time) const {

@@ -64,9 +64,7 @@ class BorderCore {
   const TableInstaller& get_installed_table() const { return installer_; }
   BorderCondition get_condition() const { return condition_; }
   /// Returns what the border asks of the router.
-  link::HelloState get_routing_state() const {
-    return std::min(border::get_routing_state(condition_), reach_.get_max_state());
-  }
+  link::HelloState get_routing_state() const { return routing_state_; }
   CatchUpSource get_catch_up_source() const { return catch_up_source_; }
   /// Returns when forwarding ends unless the permit is renewed (S8), or kNoDeadline.
   MonotonicTime get_permit_deadline() const { return permit_.get_deadline(get_state()); }
@@ -96,6 +94,7 @@ class BorderCore {
   void update_witnesses(MonotonicTime current_time);
   void update_condition(MonotonicTime current_time);
   BorderCondition evaluate_condition(MonotonicTime current_time) const;
+  link::HelloState evaluate_routing_state(MonotonicTime current_time) const;
   std::vector<Endpoint> list_forwarding_peers(MonotonicTime current_time) const;
   /// See GossipMessage.heard_border_count.
   std::uint32_t count_heard_borders(MonotonicTime current_time) const;
@@ -127,6 +126,7 @@ class BorderCore {
   /// supply those revisions.
   bool has_started_ = false;
   BorderCondition condition_ = BorderCondition::CatchingUp;
+  link::HelloState routing_state_ = link::HelloState::Down;
   LagTracker lag_behind_agents_;
   ReachTracker reach_;
   RelayMap relays_;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "api/changes/previous_host_tracker.h"
+#include "protocol/border_health.pb.h"
+#include "protocol/link.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::api {
@@ -177,6 +179,74 @@ TEST_F(DisconnectedHostRolloutTest, SuspensionWithSettingsWaitsForTheHost) {
   run_for(1s);
   EXPECT_THAT(tracker.poll_pending_nodes(get_leader(), outcome->revision),
               testing::ElementsAre("host-0"));
+}
+
+/// border-0 has applied its drain, and border-2 is withdrawn.
+class DrainRolloutTest : public testing::Test, protected controller::TestRegion {
+ protected:
+  using State = link::HelloState;
+
+  void SetUp() override {
+    proto::BorderDrain& drain = *request_.add_border_drains();
+    drain.set_name(borders[0].name);
+    drain.set_drained(true);
+    const controller::CommandOutcome outcome = apply_request(request_);
+    ASSERT_TRUE(outcome);
+    revision_ = outcome->revision;
+    borders[0].report.set_drained(true);
+    set_health(2, "uplink_down", State::Down);
+  }
+
+  void set_health(std::size_t index, const std::string& condition, std::optional<State> state) {
+    proto::BorderHealth health;
+    health.set_condition(condition);
+    if (state) {
+      health.set_routing_state(static_cast<std::uint32_t>(*state));
+    }
+    borders[index].report.set_health(health.SerializeAsString());
+  }
+
+  bool is_drain_pending() {
+    run_for(2s);
+    RolloutTracker tracker(get_leader().get_state().get_resources(), request_);
+    return std::ranges::count(tracker.poll_pending_nodes(get_leader(), revision_),
+                              borders[0].name) != 0;
+  }
+
+  proto::ApplyRequest request_;
+  Revision revision_;
+};
+
+TEST_F(DrainRolloutTest, WaitsUntilAnotherBorderHasAHigherPriority) {
+  set_health(0, "drained", State::PreferOthers);
+  set_health(1, "lossy", State::PreferOthers);
+  EXPECT_TRUE(is_drain_pending());
+  set_health(1, "hosts_unreachable", State::PartiallyConnected);
+  EXPECT_TRUE(is_drain_pending());
+  set_health(0, "drained", State::Disconnected);
+  EXPECT_FALSE(is_drain_pending());
+}
+
+TEST_F(DrainRolloutTest, WaitsForAHealthyBorderIfAPriorityIsUnknown) {
+  set_health(0, "drained", std::nullopt);
+  set_health(1, "hosts_unreachable", State::PartiallyConnected);
+  EXPECT_TRUE(is_drain_pending());
+  set_health(1, "healthy", std::nullopt);
+  EXPECT_FALSE(is_drain_pending());
+}
+
+TEST_F(DrainRolloutTest, BorderWithoutHealthCountsOnlyWhileItIsConnected) {
+  set_health(0, "drained", State::PreferOthers);
+  EXPECT_FALSE(is_drain_pending());
+  borders[1].is_connected = false;
+  run_for(5s);
+  EXPECT_TRUE(is_drain_pending());
+}
+
+TEST_F(DrainRolloutTest, DoesNotWaitForAWithdrawnBorder) {
+  set_health(0, "uplink_down", State::Down);
+  set_health(1, "uplink_down", State::Down);
+  EXPECT_FALSE(is_drain_pending());
 }
 
 }  // namespace

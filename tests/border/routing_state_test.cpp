@@ -142,6 +142,44 @@ TEST(RoutingStateTest, BordersStayHealthyIfOneFailsAfterMostHosts) {
   EXPECT_THAT(list_next_hops(tier), ElementsAre(0, 1));
 }
 
+/// border-0 is drained, border-2 is disconnected, and then 8 of 10 hosts fail.
+class DrainAfterHostOutageTest : public testing::Test {
+ protected:
+  DrainAfterHostOutageTest() {
+    tier_.log.set_members(3, /*drained_count=*/1);
+    tier_.run_for(100ms);
+    disconnect_border(tier_.borders[2]);
+    tier_.run_for(1s);
+    tier_.borders[0].answered_echo_count = 2;
+    tier_.borders[1].answered_echo_count = 2;
+    tier_.run_for(1s);
+  }
+
+  BorderTier tier_{3};
+};
+
+TEST_F(DrainAfterHostOutageTest, OnlyTheUndrainedBorderGetsReplies) {
+  EXPECT_THAT(list_next_hops(tier_), ElementsAre(1));
+}
+
+TEST_F(DrainAfterHostOutageTest, DrainedBorderGetsTheRepliesOnceItsPeerHasFailed) {
+  tier_.borders[1].core.reset();
+  tier_.run_for(1s);
+  EXPECT_THAT(list_next_hops(tier_), ElementsAre(0));
+}
+
+TEST_F(DrainAfterHostOutageTest, DrainedBorderGetsTheRepliesOnceItsPeerHasNoUplink) {
+  tier_.get_core(1).set_uplink_up(false, tier_.time);
+  tier_.run_for(1s);
+  EXPECT_THAT(list_next_hops(tier_), ElementsAre(0));
+}
+
+TEST_F(DrainAfterHostOutageTest, DrainedBorderKeepsItsShareIfItsPeerReachesNoHost) {
+  tier_.borders[1].answered_echo_count = 0;
+  tier_.run_for(1s);
+  EXPECT_THAT(list_next_hops(tier_), ElementsAre(0, 1));
+}
+
 class KernelRoundTest : public testing::Test {
  protected:
   KernelRoundTest() { shared_state_.publish_view(install_log(log_, installer_)); }

@@ -1,12 +1,27 @@
 #include "api/changes/rollout_tracker.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "api/status/cluster_summary.h"
 
 namespace blocknat::api {
 namespace {
+
+/// Returns whether the router still uses `drained`, because none of `borders` has a higher
+/// priority.
+bool keeps_traffic(const BorderSummary& drained, std::span<const BorderSummary> borders) {
+  const auto has_higher_priority = [&](const BorderSummary& other) {
+    // A border of release 0.1.0 reports no health.
+    const std::string& condition = other.health.condition();
+    return condition == "healthy" || (condition.empty() && other.state == "up") ||
+           (drained.health.has_routing_state() && !other.border->drained() &&
+            other.health.routing_state() > drained.health.routing_state());
+  };
+  return drained.health.condition() == "drained" &&
+         std::ranges::none_of(borders, has_higher_priority);
+}
 
 bool affects_every_host(const proto::ApplyRequest& request) {
   return request.prune() || request.has_settings() || !request.borders().empty() ||
@@ -93,12 +108,14 @@ std::vector<std::string> RolloutTracker::poll_pending_nodes(controller::ControlP
                 WaitPolicy::Always);
   }
   std::vector<std::string> names;
-  for (const BorderSummary& summary : summarize_borders(control_plane)) {
+  const std::vector<BorderSummary> borders = summarize_borders(control_plane);
+  for (const BorderSummary& summary : borders) {
     const controller::BorderStatus& report = summary.report;
     bool is_pending = report.is_connected && report.applied_revision.is_before(revision);
     if (const auto drain = border_drains_.find(summary.border->name());
         drain != border_drains_.end()) {
-      is_pending |= drain->second ? summary.state == "draining" : summary.state != "up";
+      is_pending |= drain->second ? summary.state == "draining" || keeps_traffic(summary, borders)
+                                  : summary.state != "up";
     }
     if (is_pending && names.size() < kMaxPendingNodeCount) {
       names.push_back(summary.border->name());

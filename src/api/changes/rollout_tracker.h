@@ -12,7 +12,8 @@ namespace blocknat::api {
 /// Tracks which nodes have yet to apply a request. It always waits for the hosts of the VMs that
 /// the request declares and for the borders that it undrains. It waits for other affected nodes
 /// only while they are connected, so that one dead machine does not block every change. For a host
-/// that loses a VM, see PreviousHostTracker.
+/// that loses a VM, see PreviousHostTracker. A drain also waits until another border has a higher
+/// priority at the router.
 class RolloutTracker {
  public:
   static constexpr std::size_t kMaxPendingNodeCount = 10;

@@ -1,5 +1,7 @@
 #include "border/bfd/bfd_responder.h"
 
+#include <algorithm>
+
 #include "packet/build.h"
 #include "packet/checksum.h"
 
@@ -55,6 +57,14 @@ void BfdResponder::announce_state(link::HelloState state, MonotonicTime current_
 bool BfdResponder::is_forwarding_session_up() const {
   const std::scoped_lock lock(mutex_);
   return neighbors_.front().session.get_state() == BfdState::Up;
+}
+
+bool BfdResponder::has_missing_sessions() const {
+  const auto has_session = [](const Neighbor& neighbor) {
+    return neighbor.session.has_remote_session();
+  };
+  const std::scoped_lock lock(mutex_);
+  return has_session(neighbors_.front()) && !std::ranges::all_of(neighbors_, has_session);
 }
 
 void BfdResponder::send_due_packet(Neighbor& neighbor, MonotonicTime current_time,

@@ -54,6 +54,8 @@ class BfdResponder {
   void announce_state(link::HelloState state, MonotonicTime current_time, UplinkSink& sink);
   /// Returns whether the session of kForwardingAddress is up.
   bool is_forwarding_session_up() const;
+  /// Returns whether the routing daemon has the session of kForwardingAddress, but not all four.
+  bool has_missing_sessions() const;
 
  private:
   static void send_due_packet(Neighbor& neighbor, MonotonicTime current_time, UplinkSink& sink);

@@ -45,6 +45,8 @@ class BfdSession {
   std::optional<BfdPacket> take_packet(MonotonicTime current_time);
 
   BfdState get_state() const { return state_; }
+  /// Returns whether the remote end has this session, in any state.
+  bool has_remote_session() const { return remote_discriminator_ != 0; }
 
  private:
   enum class Diagnostic : std::uint8_t {

@@ -54,6 +54,7 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   peer.has_disk_state = message.has_disk_state();
   peer.has_controller = message.has_controller();
   peer.is_preferred = message.preferred();
+  peer.is_partially_connected = message.partially_connected();
   peer.requests_log = message.requests_log();
   peer.reach_percent = message.reach_percent();
   if (peer.reach_percent >= peer.peak_reach_percent ||
@@ -174,6 +175,7 @@ proto::GossipMessage Gossip::build_status(const Replica& replica) {
   message.set_has_disk_state(status_.offers_disk || status_.is_caught_up);
   message.set_has_controller(status_.has_controller);
   message.set_preferred(status_.is_preferred);
+  message.set_partially_connected(status_.is_partially_connected);
   message.set_heard_border_count(status_.heard_border_count);
   message.set_reach_percent(reach_percent_);
   *message.mutable_agent_revision() = to_proto(agent_revision_);

@@ -21,6 +21,7 @@ class Gossip {
     bool is_forwarding = false;
     bool has_controller = false;
     bool is_preferred = false;
+    bool is_partially_connected = false;
     std::uint32_t heard_border_count = 0;
 
     bool operator==(const LocalStatus&) const = default;

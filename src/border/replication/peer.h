@@ -26,6 +26,7 @@ struct Peer {
   bool has_disk_state = false;
   bool has_controller = false;
   bool is_preferred = false;
+  bool is_partially_connected = false;
   bool requests_log = false;
   std::uint32_t reach_percent = 0;
   std::uint32_t heard_border_count = 0;

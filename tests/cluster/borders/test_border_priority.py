@@ -1,13 +1,14 @@
 """During a partition, BIRD routes the replies to the borders that can deliver them."""
 
 import contextlib
+import re
 import socket
 import time
 
 import pytest
 
 from border_checks import connect_nodes, has_condition
-from border_routing import ALL_BORDERS, BIRD, list_next_hops, run_bird, wait_for_next_hops
+from border_routing import ALL_BORDERS, BIRD, list_next_hops, make_border_config, run_bird, wait_for_next_hops
 from dev_cluster import wait_until
 from known_bugs import assert_fixed, mark_known_bug
 
@@ -21,6 +22,17 @@ CONTROLLERS = [f"controller-{index}" for index in range(3)]
 def bgp_cluster(create_cluster):
     cluster = create_cluster().start("--borders", len(ALL_BORDERS), "--hosts", len(HOSTS), "--external-routing")
     with run_bird(cluster):
+        yield cluster
+
+
+@pytest.fixture
+def two_priority_cluster(create_cluster):
+    """Has the routes of an earlier release's bird.conf, with which all priorities below `up` are equal."""
+    def make_config(index):
+        return re.sub(r"protocol static nat_connected [^}]*}", "", make_border_config(index))
+
+    cluster = create_cluster().start("--borders", len(ALL_BORDERS), "--hosts", len(HOSTS), "--external-routing")
+    with run_bird(cluster, make_config):
         yield cluster
 
 
@@ -78,14 +90,42 @@ def test_disconnected_border_ranks_last_while_all_agents_and_controllers_are_dea
     wait_until(lambda: deliver_reply(b"during the partition"))
 
 
-@mark_known_bug("N195", "a silent border demotes all others once most hosts fail", is_race=True)
+def power_off_most_hosts(cluster):
+    cluster.run_cli("dev", "power-off", *HOSTS[1:])
+    time.sleep(5)  # Idle borders need about 2 s to notice, and a correct one need not change its condition.
+
+
 def test_drain_after_a_border_and_most_hosts_have_failed(bgp_cluster):
     bgp_cluster.run_cli("dev", "kill", "border-2")
-    bgp_cluster.run_cli("dev", "power-off", *HOSTS[1:])
+    power_off_most_hosts(bgp_cluster)
 
-    bgp_cluster.run_cli("border", "drain", "border-0")
+    bgp_cluster.run_cli("border", "drain", "border-0", "--wait")
 
-    wait_until(lambda: has_condition(bgp_cluster, "border-0", "drained"))
-    time.sleep(2)  # The borders detect the hosts' failure at different times.
-    next_hops = list_next_hops(bgp_cluster)
-    assert_fixed(next_hops == {1}, f"next_hops={next_hops} after the drain of border-0")
+    wait_for_next_hops(bgp_cluster, {1})
+
+
+def test_drain_times_out_if_the_router_keeps_the_border(two_priority_cluster):
+    two_priority_cluster.run_cli("dev", "power-off", *HOSTS)
+    for index in ALL_BORDERS:
+        wait_for_path_length(two_priority_cluster, index, 4)
+    two_priority_cluster.run_cli("border", "drain", "border-0")
+    wait_until(lambda: has_condition(two_priority_cluster, "border-0", "drained"))
+
+    def is_drain_pending():
+        command = ["border", "drain", "border-0", "--wait", "--timeout", "2s"]
+        return "have not applied it" in two_priority_cluster.run_cli(*command, check=False).stderr
+
+    # One attempt may succeed: a stall that resets border-0's BGP session does move its traffic.
+    wait_until(is_drain_pending, timeout=30)
+    wait_for_next_hops(two_priority_cluster, ALL_BORDERS)
+
+
+@mark_known_bug("N195", "with earlier BIRD files, a cut-off border gets replies once most hosts fail", is_race=True)
+def test_disconnected_border_with_two_priorities_gets_no_replies_after_most_hosts_have_failed(two_priority_cluster):
+    connect_nodes(two_priority_cluster, ["border-2"], "partition")
+    wait_for_next_hops(two_priority_cluster, {0, 1})
+
+    power_off_most_hosts(two_priority_cluster)
+
+    next_hops = list_next_hops(two_priority_cluster)
+    assert_fixed(2 not in next_hops, f"next_hops={next_hops} while border-2 is cut off")

@@ -60,7 +60,7 @@ def wait_for_next_hops(cluster, expected, prefix="203.0.113.0/24"):
 
 
 @contextlib.contextmanager
-def run_bird(cluster):
+def run_bird(cluster, make_config=make_border_config):
     """Runs BIRD on the router and the three borders of a cluster that has --external-routing."""
     shutil.copy(BIRD_DIRECTORY / "blocknat.conf", cluster.directory)
     daemons = [start_bird(cluster, "router", ROUTER_CONFIG)]
@@ -68,7 +68,7 @@ def run_bird(cluster):
         for index in ALL_BORDERS:
             # Every route of a border comes from BIRD.
             cluster.run_in(f"border-{index}", "sh", "-ec", "ip route delete default; ip rule delete iif uplink")
-            daemons.append(start_bird(cluster, f"border-{index}", make_border_config(index)))
+            daemons.append(start_bird(cluster, f"border-{index}", make_config(index)))
         wait_for_next_hops(cluster, ALL_BORDERS)
         yield
         assert all(daemon.poll() is None for daemon in daemons), "BIRD has exited"
