@@ -165,6 +165,21 @@ TEST_F(VmLeaseTest, OldAgentGetsSharedBlocksAndLimitsPerGateway) {
   EXPECT_EQ(list_active_leases(1).size(), 1);
 }
 
+TEST_F(VmLeaseTest, VmsOfAnUpgradedAgentStayOnTheAddressOfItsSharedBlock) {
+  manifest.mutable_gateways(0)->add_addresses(Ipv4Address(203, 0, 113, 3).get_value());
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  old_nodes.insert("host-0");
+  add_vms(1);
+  ASSERT_TRUE(lease_blocks(0, 1));
+  const std::uint32_t address = agents[0].view.get_leases().begin()->second.address();
+
+  old_nodes.clear();
+  request_blocks();
+
+  EXPECT_EQ(list_active_leases(0).at(0).address(), address);
+  EXPECT_EQ(list_active_leases(1).at(0).address(), address);
+}
+
 TEST_F(VmLeaseTest, GrantsTheLongestIdleBlockFirst) {
   std::vector<std::uint32_t> first_ports;
   for (int round = 0; round < 3; ++round) {

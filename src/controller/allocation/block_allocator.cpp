@@ -208,8 +208,16 @@ std::vector<const AddressBlocks*> BlockAllocator::rank_addresses() const {
     addresses.push_back(leases.find_address(address));
   }
   const std::span<const HostBlock> host_blocks = leases.get_host_blocks(host_id_);
-  const auto latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(),
-                                   [this](const HostBlock& block) { return is_own_block(block); });
+  auto latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(),
+                             [this](const HostBlock& block) { return is_own_block(block); });
+  if (latest == host_blocks.rend()) {
+    // The VM may have flows on a block that release 0.1.0 shared. They take their IP
+    // identifications from its own ports on that address.
+    latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(), [&](const HostBlock& block) {
+      return !block.vm_id.is_valid() && block.state == BlockState::Leased &&
+             pool_.contains_address(block.key.address) && leases.get_owners(block).empty();
+    });
+  }
   const Ipv4Address preferred_address =
       latest != host_blocks.rend() ? latest->key.address : Ipv4Address();
   std::ranges::sort(addresses, std::greater{}, [&](const AddressBlocks* blocks) {
