@@ -120,6 +120,10 @@ Result<std::unique_ptr<EthernetPort>> open_port(const proto::Vm& vm, const Bindi
   const EthernetGateway gateway = make_gateway(vm, guest_mac_address);
   if (is_own_tap(vm)) {
     BLOCKNAT_ASSIGN_OR_RETURN(tap, open_tap_device(get_interface(vm).name));
+    // As many full-size frames as a packet socket holds. They wait there during a reload.
+    constexpr int kQueueLength = 4096;
+    static_assert(kQueueLength <= DevicePort::kMaxQueueLength);
+    BLOCKNAT_RETURN_IF_ERROR(raise_queue_length(get_interface(vm).name, kQueueLength));
     return std::make_unique<EthernetPort>(std::move(tap), FileDescriptor(), gateway);
   }
   const auto open_socket = [&](std::uint16_t ether_type) {

@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <utility>
 
 #include "io/device/offload.h"
 #include "io/device/routing_request.h"
@@ -65,6 +66,18 @@ Status set_interface_up(const std::string& name) {
   request.ifr_flags |= IFF_UP;
   if (!is_up && !control_interface(SIOCSIFFLAGS, request)) {
     return make_system_error("cannot set interface {} up", name);
+  }
+  return {};
+}
+
+Status raise_queue_length(const std::string& name, int frame_count) {
+  ifreq request = make_interface_request(name);
+  if (!control_interface(SIOCGIFTXQLEN, request)) {
+    return make_system_error("cannot read the txqueuelen of interface {}", name);
+  }
+  if (std::exchange(request.ifr_qlen, frame_count) < frame_count &&
+      !control_interface(SIOCSIFTXQLEN, request)) {
+    return make_system_error("cannot set txqueuelen={} on interface {}", frame_count, name);
   }
   return {};
 }

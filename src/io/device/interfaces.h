@@ -12,6 +12,9 @@ namespace blocknat {
 
 Status set_interface_up(const std::string& name);
 
+/// Sets the `txqueuelen` of the interface `name` to `frame_count`, unless it is larger.
+Status raise_queue_length(const std::string& name, int frame_count);
+
 /// Attaches to the TUN device `name`, which is created if needed. A new device is down.
 Result<FileDescriptor> open_tun_device(const std::string& name, bool is_multi_queue);
 

@@ -1,6 +1,7 @@
 """An agent that reloads or is dead forwards or refuses each packet, and counts only packets that are lost."""
 
 import errno
+import json
 import os
 import select
 import signal
@@ -71,6 +72,28 @@ def test_reload_sends_or_refuses_the_packets_that_wait_for_a_port(cluster):
                 silent_count -= 1
     cluster.run_cli("dev", "resume", "controller-0")
     assert_fixed(silent_count == 0, f"{silent_count} requests got neither a reply nor a refusal")
+
+
+def test_tap_of_a_paused_agent_queues_as_many_frames_as_a_socket(cluster):
+    """A pause stands for a reload, during which neither process reads the TAP."""
+    flow = open_kernel_flow(cluster, "tap:nat0")
+
+    def get_drop_count():
+        output = cluster.run_in("host-0", "ip", "-json", "-statistics", "link", "show", "nat0").stdout
+        return json.loads(output)[0]["stats64"]["tx"]["dropped"]
+
+    def send_segments(segment_count):
+        for _ in range(segment_count // 50):
+            flow.client.sendmsg([bytes(50 * 1200)], [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", 1200))], 0,
+                                flow.server.getsockname())
+
+    cluster.run_cli("dev", "pause", "host-0")
+    initial_drop_count = get_drop_count()
+    send_segments(3000)
+    assert get_drop_count() == initial_drop_count
+
+    send_segments(3000)
+    assert get_drop_count() > initial_drop_count, "the segments did not reach the queue"
 
 
 def test_traffic_between_bridged_vms_is_not_counted_as_lost(cluster):
