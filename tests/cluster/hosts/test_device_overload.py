@@ -2,9 +2,11 @@
 
 import contextlib
 import itertools
+import os
 import re
 import socket
 import subprocess
+import time
 
 import pytest
 
@@ -15,6 +17,12 @@ from tcp_pairs import SERVER_ADDRESS
 
 UDP_SEGMENT = 103
 BLOCKING_CALLS = "socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"
+NEW_FLOW_SENDER = """
+import itertools, socket
+sender = socket.socket(type=socket.SOCK_DGRAM)
+for address, port in itertools.product(range(2, 200), range(1000, 65000)):
+    sender.sendto(b"request", (f"198.51.100.{address}", port))
+"""
 
 
 @pytest.fixture(params=FAST_PATH_MODES)
@@ -118,3 +126,29 @@ def test_new_flows_that_saturate_the_kernel_path_are_refused(create_cluster):
     # The first 40 rounds give the agent time to react.
     results = [send_after_new_flows() for _ in range(60)][40:]
     assert_fixed(all(results), f"the established flow lost {results.count(False)} of {len(results)} requests")
+
+
+@pytest.mark.exclusive
+@mark_known_bug("N203", "a backlog in a VM's own queue does not start the load shedder", is_race=True)
+def test_new_flows_that_overflow_their_vms_queue_are_refused(create_cluster):
+    cluster = start_region(create_cluster(), "off")
+    declare_vm(cluster, "busy", "10.0.0.2", "port0")
+    flow = UdpFlow.open(cluster, "busy")
+    cluster.run_in("router", "nft", "table ip sink { chain sink { type filter hook prerouting priority 0; "
+                                    "ip daddr 198.51.100.2-198.51.100.200 drop; }; }")
+    cpus = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(cluster.get_nodes()["host-0"]["pid"], cpus[:1])
+    senders = [cluster.spawn_in("busy", "taskset", "-c", str(cpu), "python3", "-c", NEW_FLOW_SENDER)
+               for cpu in cpus[1:3]]
+    try:
+        # The shedder starts after a backlog of 1 s.
+        time.sleep(2)
+        results = [flow.passes_request(timeout=0.2) for _ in range(10)]
+    finally:
+        for sender in senders:
+            sender.kill()
+            sender.wait()
+
+    refusal_count = cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded")
+    assert_fixed(all(results) or refusal_count > 0,
+                 f"the established flow lost {results.count(False)} of 10 requests, and no flow was refused")
