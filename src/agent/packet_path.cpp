@@ -256,7 +256,7 @@ void AgentCore::forward_inbound_batch(MonotonicTime current_time) {
   for (const nat::Packet& packet : packets) {
     if (packet.should_forward) {
       ports_.send_packet(packet.port_handle, {packet.data, packet.length});
-    } else {
+    } else if (!packet.was_fragmented) {
       flood_limiter_.record_undelivered_packet({packet.data, packet.length});
     }
   }

@@ -46,6 +46,8 @@ struct Packet {
   /// Output: true if the caller must send the packet. Otherwise it was dropped and counted,
   /// refused, buffered, or passed to the sink.
   bool should_forward = false;
+  /// Output for an inbound packet: true if its fragments were passed to the sink.
+  bool was_fragmented = false;
 };
 
 }  // namespace blocknat::nat

@@ -68,6 +68,7 @@ void process_batch(std::span<Packet> packets, Finder find_vm, Translate translat
     const std::span lookups = std::span(storage).first(std::min(packets.size(), kGroupSize));
     for (std::size_t index = 0; index < lookups.size(); ++index) {
       packets[index].should_forward = false;
+      packets[index].was_fragmented = false;
       find_vm(packets[index], lookups[index]);
       __builtin_prefetch(lookups[index].vm);
     }

@@ -132,6 +132,7 @@ void Vm::finish_inbound(Packet& packet) {
   packet.should_forward = packet.length <= host_.options.vm_mtu ||
                           view_header<Ipv4Header>(packet.data).has_dont_fragment();
   if (!packet.should_forward) {
+    packet.was_fragmented = true;
     fragment_packet(packet.get_bytes(), host_.options.vm_mtu,
                     [&](auto fragment) { host_.sink.send_to_vm(packet.port_handle, fragment); });
   }
