@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "base/random.h"
 
@@ -324,6 +325,74 @@ TEST_F(PathMonitorTest, FlappingBorderCausesFewNotices) {
   EXPECT_LT(notice_count_, 2 * 2 * 30) << "more than two per monitoring border and second";
   run_for(6s);
   EXPECT_THAT(list_avoided_borders(), IsEmpty());
+}
+
+TEST_F(PathMonitorTest, OverloadOfEveryBorderCausesFewNotices) {
+  start_borders(16);
+  // Each border's worker is late for 700 ms out of 1,000, at different times.
+  for (std::size_t step = 0; step < 300; ++step) {
+    for (Border& border : borders_) {
+      border.monitor.set_router_late((step + border.index) % 10 < 7);
+    }
+    run_for(100ms);
+  }
+  EXPECT_LT(notice_count_, 30 * borders_.size()) << "more than one per border and second";
+  std::ranges::for_each(borders_, [](Border& border) { border.monitor.set_router_late(false); });
+  run_for(1010ms);
+  EXPECT_THAT(list_avoided_borders(), IsEmpty());
+  borders_[1].monitor.set_router_late(true);
+  run_for(10ms);
+  EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
+}
+
+TEST_F(PathMonitorTest, RecoveryFromAStallOfEveryBorderCausesNoNotice) {
+  start_borders(16);
+  std::ranges::for_each(borders_, [](Border& border) { border.monitor.set_router_late(true); });
+  run_for(500ms);
+  notice_count_ = 0;
+  for (Border& border : borders_) {
+    border.monitor.set_router_late(false);
+    run_for(20ms);
+  }
+  run_for(2s);
+  EXPECT_EQ(notice_count_, 0U);
+}
+
+TEST_F(PathMonitorTest, OverloadedBorderReportsADeadPeerAtOnceAndAnUnusableOneAfter5Seconds) {
+  start_borders(3);
+  const auto run_overloaded = [this](Duration duration) {
+    for (const MonotonicTime end_time = time_ + duration; time_ < end_time;) {
+      for (const bool is_late : {true, false}) {
+        borders_[0].monitor.set_router_late(is_late);
+        run_for(30ms);
+      }
+    }
+  };
+  run_overloaded(1s);
+  borders_[1].is_paused = true;
+  borders_[2].monitor.set_router_late(true);
+  run_overloaded(60ms);
+  EXPECT_THAT(list_avoided_borders(), testing::Contains(1));
+  run_overloaded(5s);
+  for (int step = 0; step < 100; ++step) {
+    ASSERT_THAT(list_avoided_borders(), ElementsAre(1, 2)) << "step=" << step;
+    run_overloaded(120ms);
+  }
+}
+
+TEST_F(PathMonitorTest, BorderThatHasJustStartedReportsAnUnusablePeerAtOnce) {
+  start_borders(2);
+  Border& border = borders_[0];
+  std::destroy_at(&border.monitor);
+  std::construct_at(&border.monitor, border);
+  for (const auto condition : {BorderCondition::CatchingUp, BorderCondition::Healthy}) {
+    border.config.condition = condition;
+    border.monitor.set_config(border.config, time_);
+    run_for(100ms);
+  }
+  borders_[1].monitor.set_router_late(true);
+  run_for(10ms);
+  EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
 }
 
 TEST_F(PathMonitorTest, RoundTripOf60MillisecondsIsNoSilence) {

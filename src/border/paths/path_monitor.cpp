@@ -26,6 +26,11 @@ constexpr Duration kMinNoticeLifetime = 500ms;
 /// A notice costs a datagram and a wake-up per host. Beyond this rate, a notice is left to expire
 /// instead of being revoked, so a flapping peer causes no more notices than a dead one.
 constexpr TokenRate kRevocationRate{.token_interval = 5s, .burst_duration = 4 * 5s};
+/// A border that was unusable this recently may share an overload with its unusable peers. Its
+/// notices would take the CPU from its workers, and so sustain that overload.
+constexpr Duration kMinUsableDuration = 1s;
+/// It still reports a peer that has been unusable for this long.
+constexpr Duration kMaxNoticeDelay = 5s;
 /// A peer that answers again within this time has not failed.
 constexpr Duration kMaxFalseSilence = 1s;
 constexpr Duration kMinHoldDown = 5s;
@@ -134,6 +139,10 @@ void PathMonitor::handle_timeout(MonotonicTime current_time) {
   }
   const std::vector<Peer*> references = select_references();
   update_claim(references, current_time);
+  has_been_usable_ |= get_status().is_usable;
+  if (has_been_usable_ && !get_status().is_usable) {
+    last_unusable_time_ = current_time;
+  }
   report_.condition = BorderCondition::Healthy;
   if (is_withdrawn_) {
     report_.condition = BorderCondition::Lossy;
@@ -227,6 +236,10 @@ void PathMonitor::update_notices(Peer& peer, MonotonicTime current_time) {
   // A border that loses packets itself is no judge of others.
   if (!peer.is_monitored || !get_status().is_usable || claims_loss_ ||
       (peer.first_notice_time && current_time < peer.next_notice_time)) {
+    return;
+  }
+  if (!peer.is_silent && current_time < last_unusable_time_ + kMinUsableDuration &&
+      current_time < *peer.failure_time + kMaxNoticeDelay) {
     return;
   }
   peer.first_notice_time = peer.first_notice_time.value_or(current_time);
