@@ -16,10 +16,37 @@ comparison does not isolate it.
 | `resync.yaml`, 540,000 leases | Passed: reply gap 60 ms, convergence 1.5 s | Not run |
 | `resync-full.yaml` | Reply gaps of 5.5 and 2.8 s in two runs; 3ece287 had 9.5 s and 1,275 broken flows | Passed: reply gap 1.3 s, convergence 2.6 s |
 
-**K39 is still open.** The original workload has an exchange every 5 minutes, and ran once for 420 s on the idle machine. From its eighth second on, only about 15,600 of
-50,000 flows/s were established. 14.4 million failed, 1.5 million broke, and none was refused. Agents used 17.8 cores, borders 6.4 and the simulator 2.3, so the daemons'
-own work probably sustains this overload. Why the first workload passes is unknown; it gets more workers, which may also pin the processes to CPUs.
-
 **Cost.** An overloaded worker sends its exchanges late. A scenario with long-lived flows can get more workers.
 
 **Test.** `TrafficTest.OverloadedWorkerBreaksNoFlowOfACorrectNat`. The number of workers has no test.
+
+## The borders' notices sustained an overload
+
+K39's original workload, with an exchange every 5 minutes, still collapsed at full size. From its eighth second on, only about 15,600 of 50,000 flows/s were established.
+In 420 s, 14.4 million failed, 1.5 million broke, and none was refused.
+
+**Cause.** A border whose worker is late reports itself unusable. After one stall, each border that recovered told every host about each peer that had not, and then revoked that.
+Notices leave from a real-time thread, which starved the workers on the same CPUs, so they were late again. [N89](bug-N89-round-trip-counts-as-silence.md) limits only
+false silences, and failures shorter than 500 ms. The workers dropped their queues, and the agents had no backlog that would make them refuse flows.
+
+**Fix.** For 1 s after a border was itself unusable, other than at its start, it reports no peer that still answers, unless that peer has been unusable for 5 s.
+
+16 borders on three CPUs, 750 agents on three others, and 8,000 new flows/s. A real-time loop took the borders' CPUs for 1 s, and traffic continued for about 20 s.
+
+| Borders | Runs | Failed connections | Broadcasts of a notice | CPUs of the probers and the workers, 10 s later |
+| --- | --- | --- | --- | --- |
+| Before | 3 | 16,926 to 23,251 | 400 a second, for 17 s | 1.73 and 0.29 |
+| Without any notice, as a control | 1 | 0 | None | 0.77 and 1.18 |
+| With the fix | 4 | 0 | 72 in all | 0.74 and 1.14 |
+
+The last two columns are from one run each. With 1,200 agents, the probers took 2.69 of the three CPUs until the run ended, and 34,356 connections failed; with the fix, none.
+
+**Wrong guesses.** The run that collapsed was pinned to CPUs, like the one that passed: it has four VM workers. The agents' probes fall during the overload.
+
+**What remains.** The first stall at full size is unexplained. While a border's worker gets no CPU, it drops the packets of new and established flows alike.
+
+**Cost.** If both borders that probe a peer have just recovered, the notice that it has lost its router comes up to 1 s later, or 5 s while they keep failing. A running agent
+finds that by its own probes, but a host without its agent does not. Notices about a silent border are not delayed.
+
+**Tests.** In `PathMonitorTest`, `OverloadOfEveryBorderCausesFewNotices` (10,556 broadcasts without the fix) and `RecoveryFromAStallOfEveryBorderCausesNoNotice` (240).
+`OverloadedBorderReportsADeadPeerAtOnceAndAnUnusableOneAfter5Seconds` and `BorderThatHasJustStartedReportsAnUnusablePeerAtOnce` bound the delay.
