@@ -44,6 +44,9 @@ struct BorderSelection {
   Indexes preferred_indexes{};
   /// The first kSelectedBorderCount are those of `indexes`.
   std::array<Endpoint, kRankedBorderCount> endpoints{};
+  /// The routes of a kernel program. If `endpoints` has only one border, the standby routes are
+  /// the borders that the agent would select after a notice about it.
+  std::array<Endpoint, kRankedBorderCount> kernel_endpoints{};
 };
 
 /// Selects the border for each packet that one tunnel socket sends. Hosts that share the socket

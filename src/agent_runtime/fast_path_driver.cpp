@@ -102,7 +102,7 @@ void FastPathDriver::apply_borders() {
       (!routes.has_inherited_routes() ||
        last_poll_time_ >= start_time_ + kRouteInheritanceTimeout)) {
     routes.set_selected_borders(
-        std::span(selection.endpoints).first(selection.is_empty ? 0 : kRankedBorderCount));
+        std::span(selection.kernel_endpoints).first(selection.is_empty ? 0 : kRankedBorderCount));
     border_generation_ = core_.get_borders().get_generation();
   }
 }

@@ -33,6 +33,27 @@ TEST_F(BorderSelectionTest, LeavesSilentBorderWithin300MillisecondsAndReturns) {
   EXPECT_EQ(send_traffic(2 * ReportScheduler::kHeartbeatInterval), first_request.border);
 }
 
+TEST_F(BorderSelectionTest, KernelProgramHasStandbyBordersBesideTheOnlyHealthyOne) {
+  const Endpoint healthy_border = first_request.border;
+  const auto list_routes = [&] {
+    send_traffic(30s);
+    return core->get_border_selection().kernel_endpoints;
+  };
+  for (auto& [border, reply] : border_replies) {
+    reply.prefers_others = border != healthy_border;
+  }
+  const auto routes = list_routes();
+  EXPECT_THAT(routes,
+              testing::ElementsAre(healthy_border, healthy_border, testing::Ne(healthy_border),
+                                   testing::Ne(healthy_border)));
+  EXPECT_NE(routes[2], routes[3]);
+
+  for (auto& [border, reply] : border_replies) {
+    reply.is_forwarding = border == healthy_border;
+  }
+  EXPECT_THAT(list_routes(), testing::Each(healthy_border));
+}
+
 TEST_F(BorderSelectionTest, AvoidsABorderUntilItsNoticeExpiresOrIsRevoked) {
   const Endpoint border = first_request.border;
   send_notice({Ipv4Address(10, 9, 9, 9), 6081}, border, 1s);

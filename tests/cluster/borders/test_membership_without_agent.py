@@ -55,6 +55,21 @@ def test_flows_of_a_paused_agent_leave_a_deleted_border(start_cluster):
         streams.wait_for_complete_rounds()
 
 
+def test_flows_of_a_paused_agent_move_from_the_only_healthy_border_to_a_drained_one(start_cluster):
+    cluster = start_cluster("on")
+    set_static_next_hops(cluster, {1})
+    with DatagramStreams(cluster, vm_names=["vm-0"], flows_per_vm=30) as streams:
+        for name in ["border-1", "border-2"]:
+            cluster.run_cli("border", "drain", name)
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_borders", health="prefers_others") == 2)
+        streams.wait_for_complete_rounds()
+        cluster.run_cli("dev", "pause", "host-0")
+
+        cluster.run_cli("dev", "power-off", "border-0")
+
+        streams.wait_for_complete_rounds()
+
+
 @mark_known_bug("N168", "the kernel program of a paused agent accepts no reply from a new border")
 def test_replies_through_a_new_border_reach_the_flows_of_a_paused_agent(start_cluster):
     cluster = start_cluster("on")
