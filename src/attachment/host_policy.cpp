@@ -100,6 +100,10 @@ Result<HostPolicy> HostPolicy::query(const LinkTable& links) {
       read_file("/proc/sys/net/bridge/bridge-nf-call-iptables").value_or("").starts_with('1');
   policy.has_ifb_device_ = std::ranges::any_of(
       links.get_links(), [](const auto& entry) { return entry.second.kind == "ifb"; });
+  if (policy.has_ifb_device_ && !policy.device_chains_.empty()) {
+    BLOCKNAT_ASSIGN_OR_RETURN(table_names, list_redirecting_tables());
+    policy.redirecting_tables_ = std::move(table_names);
+  }
   return policy;
 }
 
@@ -119,7 +123,8 @@ void HostPolicy::add_chain(NetfilterChain chain) {
 InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::PinDirectory* pins,
                                             std::uint32_t vlan_filter_id) const {
   InterfacePolicy policy{
-      .has_ingress_filters = has_foreign_programs(link, Hook::Ingress, pins, vlan_filter_id),
+      .has_ingress_filters = has_foreign_programs(link, Hook::Ingress, pins, vlan_filter_id) ||
+                             has_chain_redirects(link),
       .has_egress_rules = has_foreign_programs(link, Hook::Egress, pins),
       .has_bridge_rules = has_bridge_rules(link)};
   for (const QueueingDiscipline& discipline : get_disciplines(link.index)) {
@@ -143,6 +148,13 @@ bool HostPolicy::has_tc_redirects(const Link& link) const {
                (has_foreign_redirects(link, TC_H_MIN_INGRESS) ||
                 (discipline.kind == "clsact" && has_foreign_redirects(link, TC_H_MIN_EGRESS)));
       });
+}
+
+bool HostPolicy::has_chain_redirects(const Link& link) const {
+  return std::ranges::any_of(device_chains_, [&](const NetfilterChain& chain) {
+    return chain.family == NFPROTO_NETDEV && redirecting_tables_.contains(chain.table_name) &&
+           is_attached_to(chain, link);
+  });
 }
 
 std::span<const QueueingDiscipline> HostPolicy::get_disciplines(unsigned interface_index) const {

@@ -1,7 +1,9 @@
 // Finds the host's own firewall rules and bandwidth limits that concern a VM's interface.
 #pragma once
 
+#include <set>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "fastpath/pin_directory.h"
@@ -12,7 +14,7 @@ namespace blocknat::attachment {
 
 /// What the kernel applies to the frames of one interface, apart from blocknat's own programs.
 struct InterfacePolicy {
-  /// tc filters or tcx programs.
+  /// tc filters, tcx programs, or nftables chains that may redirect to an IFB.
   bool has_ingress_filters = false;
   /// nftables ingress or egress chains. Frames that a tc program redirects skip both.
   bool has_device_chains = false;
@@ -40,6 +42,8 @@ class HostPolicy {
   /// Returns whether the interface has a tc filter other than blocknat's that may redirect, in
   /// either direction.
   bool has_tc_redirects(const Link& link) const;
+  /// Returns whether the interface has an nftables chain that may redirect to an IFB.
+  bool has_chain_redirects(const Link& link) const;
   /// An IFB device returns the frames that a filter sends to it after their interface's ingress
   /// chains.
   bool has_ifb_device() const { return has_ifb_device_; }
@@ -55,6 +59,8 @@ class HostPolicy {
   const LinkTable* links_;
   std::map<unsigned, std::vector<QueueingDiscipline>> disciplines_;
   std::vector<NetfilterChain> device_chains_;
+  /// Empty on a host without an IFB device.
+  std::set<std::string> redirecting_tables_;
   std::size_t own_chain_count_ = 0;
   bool has_bridge_chains_ = false;
   bool has_ip_chains_ = false;

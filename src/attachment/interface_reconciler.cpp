@@ -84,9 +84,9 @@ Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const Li
   }
   for (const auto& [index, link] : links.get_links()) {
     if (link.kind == "ifb" && find_shaper(link, policy) != nullptr &&
-        policy.has_tc_redirects(guest_link)) {
+        (policy.has_tc_redirects(guest_link) || policy.has_chain_redirects(guest_link))) {
       return make_error(
-          "the persistent TAP {} has a tc filter that can redirect, and a backlog in the IFB {} "
+          "the persistent TAP {} has a filter that can redirect, and a backlog in the IFB {} "
           "could pass to its next process; let the guest's process create the TAP",
           guest_link.name, link.name);
     }

@@ -104,4 +104,24 @@ Result<std::vector<NetfilterChain>> list_netfilter_chains() {
   return chains;
 }
 
+Result<std::set<std::string>> list_redirecting_tables() {
+  std::set<std::string> table_names;
+  const auto add_rule = [&](const nlmsghdr* message) {
+    for (const nlattr* expression :
+         list_nested_attributes(find_attribute<nfgenmsg>(message, NFTA_RULE_EXPRESSIONS))) {
+      const std::string name = read_string(find_nested_attribute(expression, NFTA_EXPR_NAME));
+      if (name == "fwd" || name == "dup") {
+        table_names.insert(read_string(find_attribute<nfgenmsg>(message, NFTA_RULE_TABLE)));
+      }
+    }
+    return true;
+  };
+  RoutingRequest request((NFNL_SUBSYS_NFTABLES << 8U) | NFT_MSG_GETRULE, NLM_F_DUMP,
+                         nfgenmsg{.nfgen_family = NFPROTO_NETDEV}, NETLINK_NETFILTER);
+  if (!request.execute_dump(add_rule, [&] { table_names.clear(); })) {
+    return make_system_error("cannot list the nftables rules of the netdev family");
+  }
+  return table_names;
+}
+
 }  // namespace blocknat

@@ -1,6 +1,7 @@
 // Lists what the kernel's traffic control and nftables apply to packets. Every function may block.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,5 +43,8 @@ struct NetfilterChain {
 
 /// The result is empty if the kernel has no nftables, or this process may not read them.
 Result<std::vector<NetfilterChain>> list_netfilter_chains();
+
+/// Returns the names of the nftables tables of the netdev family that have a `fwd` or `dup` rule.
+Result<std::set<std::string>> list_redirecting_tables();
 
 }  // namespace blocknat

@@ -32,6 +32,11 @@ INTERFACE = "bn-web"
 FIRST_MAC_ADDRESS, SECOND_MAC_ADDRESS = "02:00:00:00:00:0a", "02:00:00:00:00:0b"
 # The `dev` commands that stop and continue the agent.
 AGENT_FAULTS = {"running": None, "paused": ("pause", "resume"), "dead": ("kill", "start")}
+IFB_REDIRECTS = {
+    "tc": f"""tc qdisc replace dev {INTERFACE} ingress
+        tc filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper""",
+    "nft": f"""nft 'table netdev shaping {{ chain requests {{
+        type filter hook ingress device "{INTERFACE}" priority 0; fwd to shaper; }}; }}'"""}
 
 # For the daemon's own decisions, which are the same on both packet paths.
 on_one_path = pytest.mark.parametrize("cluster", FAST_PATH_MODES[:1], indirect=True)
@@ -540,10 +545,8 @@ def test_requests_in_the_qdisc_of_the_agents_tap_end_with_their_guest(cluster, c
     create_guest("second0", SECOND_MAC_ADDRESS, "master br0").open_flow()
 
 
-def open_ifb_flow(cluster, tap):
-    cluster.run_in("host-0", "sh", "-ec", f"""
-        ip link add shaper up type ifb; tc qdisc replace dev {INTERFACE} ingress
-        tc filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper""")
+def open_ifb_flow(cluster, tap, tool="tc"):
+    cluster.run_in("host-0", "sh", "-ec", f"ip link add shaper up type ifb; {IFB_REDIRECTS[tool]}")
     wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="user_space") == 1)
     cluster.has_fast_path = False
     return TapFlow(cluster, tap)
@@ -571,11 +574,12 @@ def test_requests_in_an_ifb_open_no_flow_after_their_tap_is_closed(cluster):
         TapFlow(cluster, tap)
 
 
+@pytest.mark.parametrize("tool", IFB_REDIRECTS)
 @on_one_path
-def test_requests_in_an_ifb_open_no_flow_for_the_next_process(cluster):
+def test_requests_in_an_ifb_open_no_flow_for_the_next_process(cluster, tool):
     declare_persistent_tap(cluster)
     with open_tap(cluster) as tap:
-        flow = open_ifb_flow(cluster, tap)
+        flow = open_ifb_flow(cluster, tap, tool)
         fill_ifb(cluster, tap, flow, request_count=900)
     declare_vm(cluster, "later", "10.0.0.7", "port7")  # This waits for a pass.
 
@@ -591,7 +595,9 @@ def test_persistent_tap_whose_filter_cannot_redirect_keeps_the_nat_beside_a_shap
     cluster.run_in("host-0", "sh", "-ec", f"""
         ip link add shaper up type ifb; tc qdisc add dev shaper root tbf rate 8kbit burst 2kb limit 1mb
         ip tuntap add {INTERFACE} mode tap; ip link set {INTERFACE} up; tc qdisc add dev {INTERFACE} ingress
-        tc filter add dev {INTERFACE} ingress u32 match ip dport 25 0xffff flowid 1:1""")
+        tc filter add dev {INTERFACE} ingress u32 match ip dport 25 0xffff flowid 1:1
+        nft 'table netdev mail {{ chain requests {{
+            type filter hook ingress device "{INTERFACE}" priority 0; tcp dport 25 drop; }}; }}'""")
     declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
     cluster.has_fast_path = False
 
