@@ -88,7 +88,8 @@ def test_fragmented_replies_arrive_while_one_link_between_borders_is_cut(create_
     time.sleep(3)
 
     wait_until(flow.passes_both)
-    wait_until(passes_all_replies, description="every fragmented reply during the cut")
+    # A border's stall changes the reassembly borders, which can lose one round.
+    wait_until(lambda: all(passes_all_replies() for _ in range(3)), 30, "3 complete rounds in a row during the cut")
 
 
 def test_crash_loses_no_packet_to_a_prefix_with_a_route(create_cluster):

@@ -1,7 +1,6 @@
 """The order of one socket's packets."""
 
 import contextlib
-import itertools
 import socket
 import struct
 import time
@@ -21,24 +20,42 @@ MAX_ROUND_DURATION = 0.05
 
 def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region):
     cluster = start_region([declare_gateway("shop")], [declare_vm("web", "shop")])
-    round_numbers, rounds = itertools.count(), []
+    rounds, fast_rounds = [], []  # The indexes of each round's datagrams, in the order of arrival.
+
+    def count_drops():
+        return (cluster.get_metric("host-0", "blocknat_agent_drops_total") + sum(
+            cluster.get_metric(name, "blocknat_border_drops_total") for name in border_names))
+
+    def receive_datagram():
+        round_number, index = DATAGRAM.unpack(server.recv(DATAGRAM.size))
+        rounds[round_number].append(index)
 
     def run_round():
-        round_number, indexes, start_time = next(round_numbers), [], time.monotonic()
+        round_number, start_time = len(rounds), time.monotonic()
+        rounds.append([])
         datagrams = [DATAGRAM.pack(round_number, index) for index in range(BATCH_SIZE + 1)]
         client.sendmsg([b"".join(datagrams[:BATCH_SIZE])],
                        [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", DATAGRAM.size))], 0, server.getsockname())
         client.sendto(datagrams[BATCH_SIZE], server.getsockname())
         with contextlib.suppress(TimeoutError):
-            while len(indexes) < len(datagrams):
-                received_round_number, index = DATAGRAM.unpack(server.recv(DATAGRAM.size))
-                indexes += [index] * (received_round_number == round_number)
+            while len(rounds[-1]) < len(datagrams):
+                receive_datagram()
         if time.monotonic() - start_time < MAX_ROUND_DURATION:
-            rounds.append(indexes)
-        return len(rounds) == ROUND_COUNT
+            fast_rounds.append(rounds[-1])
+        return len(fast_rounds) == ROUND_COUNT
 
+    def is_each_loss_counted():
+        with contextlib.suppress(TimeoutError):
+            while any(len(indexes) <= BATCH_SIZE for indexes in rounds):
+                receive_datagram()
+        return sum(len(indexes) <= BATCH_SIZE for indexes in rounds) <= count_drops() - initial_drop_count
+
+    border_names = [name for name in cluster.get_nodes() if name.startswith("border-")]
+    initial_drop_count = count_drops()
     with open_udp_socket(cluster, "internet", SERVER_ADDRESS) as server, open_udp_socket(cluster, "web") as client:
         server.settimeout(1)
         wait_until(run_round, 120, f"{ROUND_COUNT} complete rounds")
+        # A daemon that has stalled discards its old packets.
+        wait_until(is_each_loss_counted, description="a counted drop for each incomplete round")
 
-    assert rounds == [list(range(BATCH_SIZE + 1))] * ROUND_COUNT
+    assert fast_rounds == [list(range(BATCH_SIZE + 1))] * ROUND_COUNT
