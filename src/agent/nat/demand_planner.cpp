@@ -27,6 +27,13 @@ constexpr double kMaxIdentificationCount = 8192;
 /// others.
 constexpr std::uint32_t kIdentificationPortCount = 1024;
 
+std::uint32_t compute_max_block_count(const PortCensus& census, const GatewayConfig& gateway) {
+  return gateway.max_ports_per_vm != 0
+             ? to_block_count(std::uint64_t{gateway.max_ports_per_vm} + census.unavailable_count,
+                              gateway)
+             : kNoBlockLimit;
+}
+
 }  // namespace
 
 void RecentCount::add_events(double event_count, Duration elapsed) {
@@ -112,11 +119,7 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
     needed_count =
         std::max(needed_count, required_count + 3 * census.pending_count / gateway.block_size);
   }
-  const std::uint32_t max_count =
-      gateway.max_ports_per_vm != 0
-          ? to_block_count(std::uint64_t{gateway.max_ports_per_vm} + census.unavailable_count,
-                           gateway)
-          : kNoBlockLimit;
+  const std::uint32_t max_count = compute_max_block_count(census, gateway);
   needed_count = std::min(needed_count, max_count);
   desired_block_count_ =
       std::min(apply_window(needed_count, pool.is_under_pressure, current_time), max_count);
@@ -128,13 +131,49 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
       std::max({kMinEventAllowance, free_count / 8, static_cast<std::uint32_t>(burst_count / 2)});
   const std::uint32_t urgent_port_count =
       census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom);
-  return {.desired_block_count = desired_block_count_,
-          .required_block_count = std::min(required_count, max_count),
-          .leased_block_count = census.active_block_count,
-          .is_urgent = desired_block_count_ > census.active_block_count &&
-                       (has_shortage || census.active_block_count < floor_count ||
-                        to_block_count(urgent_port_count, gateway) > census.active_block_count),
-          .is_tcp_only = census.is_tcp_busiest && current_time >= datagram_end_time_};
+  VmDemand demand{
+      .desired_block_count = desired_block_count_,
+      .required_block_count = std::min(required_count, max_count),
+      .leased_block_count = census.active_block_count,
+      .is_urgent = desired_block_count_ > census.active_block_count &&
+                   (has_shortage || census.active_block_count < floor_count ||
+                    to_block_count(urgent_port_count, gateway) > census.active_block_count),
+      .is_tcp_only = census.is_tcp_busiest && current_time >= datagram_end_time_};
+  if (census.probation_block_count != 0 && !pool.lacks_ready_blocks) {
+    add_ready_demand(demand, census, gateway, port_count, urgent_port_count);
+  }
+  return demand;
+}
+
+void DemandPlanner::add_ready_demand(VmDemand& demand, const PortCensus& census,
+                                     const GatewayConfig& gateway, std::uint32_t port_count,
+                                     std::uint32_t urgent_port_count) const {
+  // The tuples of a previous holder's peers are on the probation blocks, and need no ready one.
+  const auto count_blocks = [&](std::uint32_t count) {
+    return census.is_datagram_busiest
+               ? to_block_count(count - std::min(count, census.unavailable_count), gateway)
+               : 0;
+  };
+  const std::uint32_t ready_count = census.active_block_count - census.probation_block_count;
+  std::uint32_t required_count = count_blocks(census.busy_count);
+  if (plan_time_ < datagram_end_time_ &&
+      (census.pending_count != 0 || plan_time_ < shortage_end_time_)) {
+    // The ready blocks are opened first.
+    required_count =
+        std::max(required_count, std::min(census.open_block_count, ready_count) +
+                                     to_block_count(std::max(census.pending_count, 1U), gateway));
+  }
+  // A controller compares each count with all of the VM's blocks.
+  const auto raise_total = [&](std::uint32_t& total_count, std::uint32_t needed_count) {
+    needed_count = std::min(needed_count, compute_max_block_count(census, gateway));
+    if (needed_count > ready_count) {
+      total_count = std::max(total_count, needed_count + census.probation_block_count);
+    }
+  };
+  raise_total(demand.required_block_count, required_count);
+  raise_total(demand.desired_block_count, std::max(required_count, count_blocks(port_count)));
+  demand.is_urgent |= demand.desired_block_count > census.active_block_count &&
+                      std::max(required_count, count_blocks(urgent_port_count)) > ready_count;
 }
 
 }  // namespace blocknat::nat

@@ -26,7 +26,9 @@ struct PortCensus {
   /// Toward the busiest destination: the tuples with a record, and those that cannot be reused.
   std::uint32_t tuple_count = 0;
   std::uint32_t busy_count = 0;
+  /// Both are false until a sweep has found a record.
   bool is_tcp_busiest = false;
+  bool is_datagram_busiest = false;
   /// The ports of the VM's blocks that are held for another guest, or are outside its slices. They
   /// do not count toward `max_ports_per_vm`.
   std::uint32_t unavailable_count = 0;
@@ -40,6 +42,8 @@ struct PortCensus {
   std::uint32_t pending_count = 0;
   std::uint32_t open_block_count = 0;
   std::uint32_t active_block_count = 0;
+  /// The part of `active_block_count` that carries only TCP (S11).
+  std::uint32_t probation_block_count = 0;
 };
 
 /// Decides how many blocks one VM needs. See journal/demand-prediction.md.
@@ -63,6 +67,10 @@ class DemandPlanner {
   bool is_decaying() const { return is_decaying_; }
 
  private:
+  /// Raises `demand` by the blocks without a probation that UDP and ICMP lack. `port_count` and
+  /// `urgent_port_count` are toward the busiest destination.
+  void add_ready_demand(VmDemand& demand, const PortCensus& census, const GatewayConfig& gateway,
+                        std::uint32_t port_count, std::uint32_t urgent_port_count) const;
   std::uint32_t apply_window(std::uint32_t block_count, bool is_prompt, MonotonicTime current_time);
 
   RecentCount burst_events_{50ms};

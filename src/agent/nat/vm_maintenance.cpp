@@ -125,6 +125,8 @@ PortCensus Vm::take_census() {
           .busy_count = sweep_result_.busy_count + tuple_count -
                         std::min(tuple_count, sweep_result_.tuple_count),
           .is_tcp_busiest = sweep_result_.is_tcp_busiest,
+          .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
+                                 sweep_result_.tuple_count + sweep_result_.busy_count != 0,
           .unavailable_count = count_unavailable_ports(),
           .event_count = demand_count - std::exchange(demand_count_, demand_count),
           .fragmented_count = std::exchange(fragmented_count_, 0),
@@ -134,7 +136,8 @@ PortCensus Vm::take_census() {
           .pending_count = static_cast<std::uint32_t>(
               std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
           .open_block_count = ports_.get_open_count(),
-          .active_block_count = ports_.get_active_count()};
+          .active_block_count = ports_.get_active_count(),
+          .probation_block_count = ports_.get_probation_count()};
 }
 
 void Vm::update_demand() {

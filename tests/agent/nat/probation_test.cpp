@@ -33,6 +33,23 @@ class ProbationTest : public TranslatorTest {
     run_stream(10s);
   }
 
+  /// Grants the demand as a controller does: four spare probation blocks with each ready one.
+  void grant_demand_with_spares() {
+    const VmDemand demand = get_demand();
+    for (auto count = demand.leased_block_count; count < demand.desired_block_count; ++count) {
+      grant_blocks(1);
+      add_probation_blocks(4);
+    }
+  }
+
+  void add_probation_blocks(int block_count) {
+    for (int index = 0; index < block_count; ++index) {
+      lease.id = LeaseId(lease.id.get_value() + 1);
+      lease.first_port = std::max(lease.first_port + 64, 32768);
+      add_lease(lease);
+    }
+  }
+
   LeaseConfig lease{.id = LeaseId(1000),
                     .gateway_id = kGatewayId,
                     .address = kPublicAddress,
@@ -77,6 +94,67 @@ TEST_F(ProbationTest, UdpWaitsForAReadyBlock) {
   for (const Endpoint endpoint : endpoints) {
     EXPECT_EQ(find_lease(endpoint), ready_lease.id);
   }
+}
+
+TEST_F(ProbationTest, UdpGetsReadyBlocksAheadOfNeedBesideSpareBlocks) {
+  grant_blocks(1);
+  add_probation_blocks(20);
+  for (std::uint16_t port = 1; port <= 400; ++port) {
+    ASSERT_TRUE(send_datagram(vm, port)) << "port=" << port;
+    advance_time(100ms);
+    grant_demand_with_spares();
+  }
+  // 400 ports and their headroom take 8 blocks.
+  EXPECT_LE(get_demand().leased_block_count, 21U + 1 + 7 * 5);
+}
+
+TEST_F(ProbationTest, SpareBlocksDoNotCountTowardThePortLimitOfUdp) {
+  gateway.max_ports_per_vm = 256;
+  translator->set_gateway(gateway, current_time);
+  grant_blocks(1);
+  for (std::uint16_t port = 1; port <= 256; ++port) {
+    ASSERT_TRUE(send_datagram(vm, port)) << "port=" << port;
+    advance_time(100ms);
+    grant_demand_with_spares();
+  }
+  EXPECT_FALSE(send_datagram(vm, 257));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::VmPortLimit], 1U);
+  EXPECT_EQ(get_demand().leased_block_count, 2U + 3 * 5);
+}
+
+TEST_F(ProbationTest, WaitingDatagramBesideBusierTcpRequestsOneReadyBlock) {
+  gateway.max_ports_per_vm = 256;
+  translator->set_gateway(gateway, current_time);
+  add_probation_blocks(9);
+  for (std::uint16_t port = 1; port <= 200; ++port) {
+    open_connection({.vm_index = vm, .client = {kVmAddress, port}});
+    advance_time(50ms);
+  }
+  EXPECT_LE(get_demand().desired_block_count, 4U);
+
+  EXPECT_FALSE(send_datagram(vm, 1));
+  advance_time(100ms);
+  EXPECT_EQ(get_demand().desired_block_count, 11U);
+  EXPECT_EQ(get_demand().required_block_count, 11U);
+  EXPECT_TRUE(get_demand().is_urgent);
+  grant_demand_with_spares();
+
+  EXPECT_EQ(sink.border_packets.size(), 1U);
+  advance_time(100ms);
+  EXPECT_LE(get_demand().desired_block_count, get_demand().leased_block_count);
+}
+
+TEST_F(ProbationTest, StreamsToSpareBlocksRequestNoReadyBlock) {
+  grant_blocks(1);
+  add_probation_blocks(4);
+  advance_time(1s);
+  for (std::uint16_t port = 32768; port != 32768 + 4 * 64; ++port) {
+    EXPECT_FALSE(send_inbound(make_udp_packet(kServer, {kPublicAddress, port})));
+    advance_time(10ms);
+    ASSERT_LE(get_demand().desired_block_count, get_demand().leased_block_count) << "port=" << port;
+  }
+  advance_time(2 * kSweepDelay);
+  EXPECT_LE(get_demand().desired_block_count, get_demand().leased_block_count);
 }
 
 TEST_F(ProbationTest, TupleOfAContinuingStreamIsNeverAllocated) {
