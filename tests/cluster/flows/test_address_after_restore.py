@@ -1,6 +1,7 @@
-"""An address that is added after a restore serves UDP and ICMP."""
+"""An address that is added after a restore serves TCP, UDP and ICMP."""
 
 import json
+import time
 
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vm, list_leases
@@ -8,11 +9,11 @@ from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS, TcpServer
 
 
-@mark_known_bug("O23", "after any restore, each new address carries only TCP at first")
-def test_address_that_was_never_used_serves_icmp_after_a_restore(create_cluster, tmp_path):
+def add_address_after_restore(create_cluster, tmp_path, *other_gateways):
+    """Returns a restored cluster whose VM `new` has a gateway that the backup lacks."""
     gateway = declare_gateway("shop", udp_timeout="1s", icmp_timeout="1s", reuse_delay="1s")
     manifest_path = tmp_path / "region.json"
-    manifest_path.write_text(json.dumps(dict(gateways=[gateway], vms=[declare_vm("web", "shop")])))
+    manifest_path.write_text(json.dumps(dict(gateways=[gateway, *other_gateways], vms=[declare_vm("web", "shop")])))
     cluster = create_cluster().start("--hosts", 1, "--borders", 1, "--controllers", 1, "-f", manifest_path)
     old_lease_id = wait_until(lambda: list_leases(cluster, "shop"))[0]["id"]
     cluster.run_cli("backup", "save", tmp_path / "region.backup")
@@ -26,8 +27,25 @@ def test_address_that_was_never_used_serves_icmp_after_a_restore(create_cluster,
     wait_until(has_new_lease, 90, "a lease after the restore")
     cluster.apply_manifest(gateways=[declare_gateway("new", 77)], vms=[declare_vm("new", "new")])
     wait_until(lambda: cluster.run_in("new", "true", check=False).returncode == 0, description="the namespace")
+    return cluster
+
+
+@mark_known_bug("O23", "after any restore, each new address carries only TCP at first")
+def test_address_that_was_never_used_serves_icmp_after_a_restore(create_cluster, tmp_path):
+    cluster = add_address_after_restore(create_cluster, tmp_path)
     server = TcpServer(cluster)
     wait_until(lambda: server.open_pairs("new"), description="a TCP connection")
 
     result = cluster.run_in("new", "ping", "-c1", "-w5", SERVER_ADDRESS, check=False)
     assert_fixed(result.returncode == 0, result.stdout)
+
+
+@mark_known_bug("N212", "after a restore, a new address waits for the longest timeout of any gateway")
+def test_other_tenants_timeout_delays_no_new_address_after_a_restore(create_cluster, tmp_path):
+    cluster = add_address_after_restore(create_cluster, tmp_path, declare_gateway("slow", 55, udp_timeout="2h"))
+
+    deadline = time.monotonic() + 15
+    while not (leases := list_leases(cluster, "new")) and time.monotonic() < deadline:
+        time.sleep(0.2)
+
+    assert_fixed(leases, "the new gateway has no lease")
