@@ -197,6 +197,10 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   witness_.import_state(checkpoint);
   partial_losses_.import_state(checkpoint, current_time);
   addresses_.inherit_answer(checkpoint.has_returned_probe());
+  if (addresses_.has_answer()) {
+    // The first sweep precedes the first heartbeat, which sets the actual value.
+    translator_.set_min_hold_duration(PartialLossMonitor::kMaxHoldDuration);
+  }
   apply_tunnel_config();
   vms_.apply_config(view_.get_config(), current_time);
   leases_.import_state(checkpoint, probe_.revision, current_time);
@@ -493,7 +497,7 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
       .addresses = addresses_.get_reachability(),
       // restart_unrouted_probations covers the newer leases.
       .required_revisions = leases_.list_routed_revisions(borders.get_forwarding_revision()),
-      .hold_duration = PartialLossMonitor::kMaxHoldDuration,
+      .hold_duration = std::min(PartialLossMonitor::kMaxHoldDuration, translator_.get_shortest_udp_hold()),
       .border_count = borders.get_border_count(),
       .is_congested = borders.is_congested(),
       .is_paused = has_host_loss || !addresses_.has_answer() || addresses_.is_unverified()};
@@ -504,6 +508,8 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   }
   const PartialLossMonitor::Actions actions =
       partial_losses_.handle_heartbeat(heartbeat, current_time);
+  translator_.set_min_hold_duration(
+      addresses_.is_unverified() ? 0s : partial_losses_.get_min_hold_duration(heartbeat));
   const std::uint16_t packet_size = borders.can_pad_probes() ? probe_packet_size_ : 0;
   for (tunnel::AddressProbe probe : actions.probes) {
     probe.packet_size = packet_size;

@@ -4,6 +4,15 @@
 #include <cmath>
 
 namespace blocknat::agent {
+namespace {
+
+/// Returns the routine probes per address and hold, which is never 0.
+std::size_t get_required_probe_count(const PartialLossMonitor::Heartbeat& heartbeat) {
+  return PartialLossMonitor::kProbesPerBorderAndHold *
+         std::max<std::size_t>(heartbeat.border_count, 1);
+}
+
+}  // namespace
 
 PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat& heartbeat,
                                                                  MonotonicTime current_time) {
@@ -38,11 +47,12 @@ PartialLossMonitor::Actions PartialLossMonitor::handle_heartbeat(const Heartbeat
     }
     if (const std::optional<MonotonicTime> fault_time = find_fault_time(address)) {
       // The fault began before the first lost probe, most probably by less than a quarter hold.
-      actions.losses.emplace_back(public_address,
-                                  current_time - *fault_time + address.hold_duration / 4);
+      const Duration hold_duration =
+          std::max(address.hold_duration, get_min_hold_duration(heartbeat));
+      actions.losses.emplace_back(public_address, current_time - *fault_time + hold_duration / 4);
     }
   }
-  const std::size_t routine_probe_count = take_routine_probe_count(heartbeat.border_count);
+  const std::size_t routine_probe_count = take_routine_probe_count(heartbeat);
   for (auto& [public_address, address] : addresses_) {
     if (!heartbeat.addresses.at(public_address)) {
       continue;
@@ -124,18 +134,44 @@ void PartialLossMonitor::collect_lost_probes(Address& address, std::size_t borde
   }
 }
 
-std::size_t PartialLossMonitor::take_routine_probe_count(std::size_t border_count) {
-  Duration hold_duration = kMaxHoldDuration;
+double PartialLossMonitor::compute_routine_rate(const Heartbeat& heartbeat) const {
+  const auto compute_required_rate = [&](Duration hold_duration) {
+    return static_cast<double>(get_required_probe_count(heartbeat)) /
+           static_cast<double>(std::max<std::int64_t>((hold_duration - kDetectionDelay) / 1s, 1));
+  };
+  Duration hold_duration = heartbeat.hold_duration;
   for (const auto& [public_address, address] : addresses_) {
     hold_duration = std::min(hold_duration, address.hold_duration);
   }
-  const std::size_t max_count = std::max<std::size_t>(kMaxRoutineProbeCount / addresses_.size(), 1);
-  const double count_per_heartbeat =
-      static_cast<double>(kProbesPerBorderAndHold * border_count) /
-      static_cast<double>(std::max<std::int64_t>((hold_duration - kDetectionDelay) / 1s, 1));
+  const double budget_share = static_cast<double>(kMaxRoutineProbeCount) /
+                              static_cast<double>(std::max<std::size_t>(addresses_.size(), 1));
+  return std::min(compute_required_rate(hold_duration),
+                  std::max({budget_share, 1.0, compute_required_rate(kMaxHoldDuration)}));
+}
+
+std::size_t PartialLossMonitor::take_routine_probe_count(const Heartbeat& heartbeat) {
+  routine_rates_.push_front(compute_routine_rate(heartbeat));
+  routine_rates_.resize(std::min<std::size_t>(routine_rates_.size(), kMaxHoldDuration / 1s));
   double count = 0;
-  probe_credit_ = std::modf(probe_credit_ + count_per_heartbeat, &count);
-  return std::min(static_cast<std::size_t>(count), max_count);
+  probe_credit_ = std::modf(probe_credit_ + routine_rates_.front(), &count);
+  return static_cast<std::size_t>(count);
+}
+
+Duration PartialLossMonitor::get_min_hold_duration(const Heartbeat& heartbeat) const {
+  auto remaining_count = static_cast<double>(get_required_probe_count(heartbeat));
+  Duration duration = kDetectionDelay;
+  // The oldest known rate also stands for the time before it, such as a predecessor's.
+  double rate = compute_routine_rate(heartbeat);
+  for (const double earlier_rate : routine_rates_) {
+    rate = earlier_rate;
+    if (remaining_count <= rate) {
+      break;
+    }
+    remaining_count -= rate;
+    duration += 1s;
+  }
+  return std::min<Duration>(duration + std::lround(1000 * remaining_count / rate) * 1ms,
+                            kMaxHoldDuration);
 }
 
 void PartialLossMonitor::handle_answer(Ipv4Address border_address,

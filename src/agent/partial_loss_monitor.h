@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -29,7 +30,8 @@ class PartialLossMonitor {
   static constexpr std::size_t kSampleSizePerBorder = 16;
   /// A sample with the fault loses fewer with a probability of at most 0.0014.
   static constexpr std::size_t kMinLossCount = 6;
-  /// The addresses share these budgets per heartbeat, but each gets at least one probe.
+  /// The addresses share these budgets per heartbeat, but each gets at least one probe, and the
+  /// routine probes for kMaxHoldDuration.
   static constexpr std::size_t kMaxRoutineProbeCount = 16;
   static constexpr std::size_t kMaxSampleProbeCount = 64;
   static constexpr std::size_t kMaxRepetitionCount = 24;
@@ -46,7 +48,8 @@ class PartialLossMonitor {
     std::map<Ipv4Address, bool> addresses;
     /// For each address: a border behind this revision drops the replies to one of its leases.
     std::map<Ipv4Address, tunnel::LogPosition> required_revisions;
-    /// The shortest `udp_timeout` plus `reuse_delay` of the host's gateways, up to the maximum.
+    /// The shortest `udp_timeout` plus `reuse_delay` of the host's gateways and of its removed VMs,
+    /// up to the maximum.
     Duration hold_duration{};
     std::size_t border_count = 0;
     bool is_congested = false;
@@ -67,6 +70,9 @@ class PartialLossMonitor {
   /// Call it about once a second. A probe that is still unanswered then counts as lost.
   Actions handle_heartbeat(const Heartbeat& heartbeat, MonotonicTime current_time);
   void handle_answer(Ipv4Address border_address, const tunnel::AddressProbe& probe);
+  /// Returns the time in which the latest routine probes would have shown a fault at any address.
+  /// No hold may be shorter. Call it after handle_heartbeat, with the same `heartbeat`.
+  Duration get_min_hold_duration(const Heartbeat& heartbeat) const;
 
   /// A successor repeats the lost probes too. Its own may not find their paths before a hold ends.
   void export_state(proto::HandoverHost& state) const;
@@ -110,13 +116,17 @@ class PartialLossMonitor {
   static std::optional<MonotonicTime> find_fault_time(const Address& address);
   void repeat_lost_probes(const Heartbeat& heartbeat, std::vector<tunnel::AddressProbe>& probes);
   /// Returns how many probes are due for each address that has no sample.
-  std::size_t take_routine_probe_count(std::size_t border_count);
+  std::size_t take_routine_probe_count(const Heartbeat& heartbeat);
+  /// Returns their mean per heartbeat, within the budget.
+  double compute_routine_rate(const Heartbeat& heartbeat) const;
 
   Random random_;
   std::map<Ipv4Address, Address> addresses_;
   MonotonicTime next_heartbeat_time_;
   /// The fraction of a routine probe that earlier heartbeats have left.
   double probe_credit_ = 0;
+  /// The results of compute_routine_rate in the last kMaxHoldDuration, newest first.
+  std::deque<double> routine_rates_;
 };
 
 }  // namespace blocknat::agent

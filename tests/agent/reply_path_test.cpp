@@ -7,16 +7,23 @@
 namespace blocknat::agent {
 namespace {
 
-constexpr Duration kHoldDuration = kUdpTimeout + kReuseDelay;
+/// The shortest hold in which the budget of probes suffices for one address and kBorderCount borders.
+constexpr Duration kHoldDuration = 15s;
 constexpr Endpoint kFailedBorder = get_border_endpoint(5);
 
 class ReplyPathTest : public testing::Test, public AgentHarness {
  protected:
   ReplyPathTest() {
+    set_hold_duration(kHoldDuration);
     for (auto& [endpoint, reply] : border_replies) {
       reply.loops_address_probes = true;
       router_next_hops.push_back(endpoint);
     }
+  }
+
+  void set_hold_duration(Duration duration) {
+    committed.mutable_config()->mutable_gateways(0)->mutable_gateway()->set_udp_timeout_ms(
+        to_milliseconds(duration - kReuseDelay));
   }
 
   void start_with_flow() {

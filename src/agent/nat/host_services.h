@@ -60,6 +60,8 @@ struct HostServices {
   /// Without the share of the VMs that still have a table.
   TranslatorCounters counters;
   OutageClock outages;
+  /// See Translator::set_min_hold_duration.
+  Duration min_hold_duration{};
   Duration sweep_phase = random.draw_duration(0s, 60s);
   MonotonicTime next_deadline = kNoDeadline;
   bool has_control_update = false;

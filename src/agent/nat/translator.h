@@ -118,6 +118,11 @@ class Translator {
                            std::optional<Ipv4Address> address = {});
   /// Likewise, for the block of `endpoint` alone.
   void record_port_loss(Duration duration, MonotonicTime current_time, Endpoint endpoint);
+  /// Extends the UDP and ICMP holds of each VM by as much as its `udp_timeout` plus `reuse_delay` is
+  /// below `duration`. Initially 0.
+  void set_min_hold_duration(Duration duration) { host_.min_hold_duration = duration; }
+  /// Returns the smallest such sum, also of removed VMs with held ports, or Duration::max().
+  Duration get_shortest_udp_hold() const;
   /// Notes an inbound packet that the caller will not deliver. If it is UDP or ICMP, its peer is
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);

@@ -9,7 +9,6 @@ import pytest
 from datagram_flows import open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_for_floors,
                          wait_until_connected)
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 GATEWAY = declare_gateway("shop", block_size=1024, udp_timeout="4s", icmp_timeout="1s", reuse_delay="3s")
@@ -101,10 +100,9 @@ def test_router_drops_half_of_the_flows_toward_one_border(create_cluster, tmp_pa
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
-@mark_known_bug("N44", "a host with many addresses probes too slowly for a hold of a few seconds", is_race=True)
 def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 4, DEAD_BOND_MEMBER_RULES, extra_address_count=8)
-    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
 def test_router_drops_only_large_packets(create_cluster, tmp_path):
