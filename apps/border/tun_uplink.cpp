@@ -91,8 +91,8 @@ class TunUplink final : public Uplink {
     }
     forwarder.get_counters().count_drop(DropReason::Stall, port_->take_expired_count());
     if (port_->is_congested()) [[unlikely]] {
-      const auto record_drop = [&](Ipv4Address address) {
-        forwarder.get_recent_drops().record_drop(address, current_time);
+      const auto record_drop = [&](const ParsedPacket& packet) {
+        forwarder.get_recent_drops().record_drop(packet, current_time);
       };
       forwarder.get_counters().count_drop(DropReason::Overload,
                                           drop_busiest_destinations(packets_, record_drop));

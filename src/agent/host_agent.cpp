@@ -528,6 +528,10 @@ void HostAgent::handle_address_probe(Ipv4Address source, const tunnel::AddressPr
   egress_.handle_probe_answer(probe);
   reply_paths_.handle_answer(probe);
   partial_losses_.handle_answer(source, probe);
+  if (probe.first_dropped_port) {
+    translator_.record_border_drop({probe.public_address, *probe.first_dropped_port},
+                                   tunnel::AddressProbe::kDropRangeSize, current_time);
+  }
   const bool had_answer = addresses_.has_answer();
   if (addresses_.handle_answer(probe)) {
     translator_.set_address_reachable(probe.public_address, /*is_reachable=*/true, current_time);

@@ -177,7 +177,7 @@ Duration PartialLossMonitor::get_min_hold_duration(const Heartbeat& heartbeat) c
 void PartialLossMonitor::handle_answer(Ipv4Address border_address,
                                        const tunnel::AddressProbe& probe) {
   const auto entry = addresses_.find(probe.public_address);
-  if (entry == addresses_.end() || probe.has_recent_drops) {
+  if (entry == addresses_.end() || (probe.has_recent_drops && !probe.first_dropped_port)) {
     return;
   }
   Address& address = entry->second;

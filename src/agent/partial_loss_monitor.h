@@ -69,6 +69,7 @@ class PartialLossMonitor {
 
   /// Call it about once a second. A probe that is still unanswered then counts as lost.
   Actions handle_heartbeat(const Heartbeat& heartbeat, MonotonicTime current_time);
+  /// The caller must extend the holds that `probe.first_dropped_port` names.
   void handle_answer(Ipv4Address border_address, const tunnel::AddressProbe& probe);
   /// Returns the time in which the latest routine probes would have shown a fault at any address.
   /// No hold may be shorter. Call it after handle_heartbeat, with the same `heartbeat`.

@@ -17,6 +17,10 @@ constexpr std::uint32_t kRecentDropsFlag = 128;
 constexpr std::uint32_t kAcceptsPaddedProbesFlag = 256;
 constexpr std::uint32_t kPaddedFlag = 512;
 constexpr std::uint32_t kPacketSizeShift = 16;
+/// These two are for an AddressProbe only.
+constexpr std::uint32_t kDropRangeFlag = 1;
+constexpr std::uint32_t kDropRangeMask = 0x10000 - AddressProbe::kDropRangeSize;
+static_assert(kPaddedFlag < AddressProbe::kDropRangeSize);
 
 /// The layout of every control frame.
 struct ControlFrame {
@@ -34,7 +38,7 @@ struct ControlFrame {
   /// the count and port of a BorderMember, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
   /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash. In an
-  /// AddressProbe, the high half is the packet size.
+  /// AddressProbe, the high half is the packet size, and kDropRangeMask has the first dropped port.
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
@@ -130,6 +134,8 @@ void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& 
                 .argument = probe.public_address.get_value(),
                 .flags = (probe.has_recent_drops ? kRecentDropsFlag : 0) |
                          (probe.is_padded ? kPaddedFlag : 0) |
+                         (probe.first_dropped_port ? kDropRangeFlag : 0) |
+                         (probe.first_dropped_port.value_or(0) & kDropRangeMask) |
                          std::uint32_t{probe.packet_size} << kPacketSizeShift});
 }
 
@@ -235,7 +241,10 @@ AddressProbe Frame::get_address_probe() const {
           (frame.flags & kRecentDropsFlag) != 0,
           frame.get_revision(),
           static_cast<std::uint16_t>(frame.flags >> kPacketSizeShift),
-          (frame.flags & kPaddedFlag) != 0};
+          (frame.flags & kPaddedFlag) != 0,
+          (frame.flags & kDropRangeFlag) != 0
+              ? std::optional(static_cast<std::uint16_t>(frame.flags & kDropRangeMask))
+              : std::nullopt};
 }
 
 WitnessQuery Frame::get_witness_query() const {

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <span>
 
 #include "base/ids.h"
@@ -106,6 +107,7 @@ struct AddressProbe {
   /// These bits of `token` select the packet's source address and port, and so its path.
   static constexpr std::uint64_t kPathMask = 0xffff;
   static constexpr std::uint16_t kMaxPacketSize = 1500;
+  static constexpr std::uint16_t kDropRangeSize = 1024;
 
   HostId host_id;
   Ipv4Address public_address;
@@ -119,6 +121,9 @@ struct AddressProbe {
   std::uint16_t packet_size = 0;
   /// In an answer: the frame is as large as a data frame with a packet of `packet_size`.
   bool is_padded = false;
+  /// With `has_recent_drops`: all of them were to the kDropRangeSize ports from this multiple of it.
+  /// Agents of earlier releases ignore it.
+  std::optional<std::uint16_t> first_dropped_port;
 
   bool operator==(const AddressProbe&) const = default;
 };

@@ -221,11 +221,15 @@ void AgentHarness::answer_pending_messages() {
   if (std::exchange(has_unanswered_report_, false) && is_controller_answering) {
     core->handle_update(0, committed, current_time);
   }
-  for (const tunnel::AddressProbe& probe : std::exchange(pending_address_probes_, {})) {
+  for (tunnel::AddressProbe& probe : std::exchange(pending_address_probes_, {})) {
     const Endpoint border = router_next_hops.empty()
                                 ? Endpoint{}
                                 : router_next_hops[(probe.token >> 8U) % router_next_hops.size()];
     if (border_replies.contains(border) && probe.packet_size <= max_probe_size) {
+      if (first_dropped_port && border == router_next_hops.front()) {
+        probe.has_recent_drops = true;
+        probe.first_dropped_port = first_dropped_port;
+      }
       deliver_frames([&](Bundler& bundler) { tunnel::append_control(bundler, border, probe); });
     }
   }

@@ -80,6 +80,8 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   std::vector<Endpoint> router_next_hops;
   /// Address probes with a larger `packet_size` are lost.
   std::size_t max_probe_size = SIZE_MAX;
+  /// The first of `router_next_hops` reports drops in the range that starts with this port.
+  std::optional<std::uint16_t> first_dropped_port;
 
   std::vector<proto::AgentReport> reports;
   std::vector<TunneledPacket> tunneled_packets;

@@ -101,6 +101,25 @@ TEST_F(ReplyPathTest, HoldWaitsWhileTheRouterLosesTheShareOfAHealthyBorder) {
   EXPECT_FALSE(has_record());
 }
 
+TEST_F(ReplyPathTest, HoldEndsOnTimeWhileABorderDropsPacketsToOtherPorts) {
+  first_dropped_port = 2 * tunnel::AddressProbe::kDropRangeSize;
+  start_with_flow();
+  advance_time(kHoldDuration + 1500ms);
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(ReplyPathTest, HoldWaitsWhileABorderDropsPacketsToItsPorts) {
+  start_with_flow();
+  advance_time(kHoldDuration / 2);
+  first_dropped_port = tunnel::AddressProbe::kDropRangeSize;
+  advance_time(600s);
+  first_dropped_port.reset();
+  advance_time(kHoldDuration / 2);
+  EXPECT_TRUE(has_record());
+  advance_time(kHoldDuration);
+  EXPECT_FALSE(has_record());
+}
+
 TEST_F(ReplyPathTest, HoldWaitsWhileLargePacketsAreLost) {
   start_with_flow();
   max_probe_size = 1400;
@@ -261,6 +280,89 @@ TEST_F(ReplyPathTest, RestartedAgentRemembersThatTheRouterReturnsProbes) {
   ASSERT_TRUE(resume_process());
   run_with_replies(60s);
   EXPECT_EQ(get_host().get_addresses().count_unreachable_addresses(), 1U);
+}
+
+class ManyAddressesTest : public ReplyPathTest {
+ protected:
+  /// 12 probes for each of 16 borders at 2 a second, and PartialLossMonitor::kDetectionDelay.
+  static constexpr Duration kSampleDuration = 99s;
+
+  void start_with_addresses(std::uint32_t address_count) {
+    start_with_lease();
+    committed.mutable_config()->mutable_gateways(0)->set_floor_ports_per_vm(64 * address_count);
+    for (std::uint32_t index = 1; index < address_count; ++index) {
+      add_lease(1 + index);
+      committed.mutable_leases()->rbegin()->set_address(kPublicAddress.get_value() + index);
+    }
+    commit();
+    advance_time(PartialLossMonitor::kMaxHoldDuration);
+    ASSERT_EQ(get_host().get_translator().list_public_addresses().size(), address_count);
+    ASSERT_TRUE(send_request(1));
+  }
+
+  void expect_hold_ends_after(Duration duration) {
+    advance_time(duration - 500ms);
+    EXPECT_TRUE(has_record());
+    advance_time(2s);
+    EXPECT_FALSE(has_record());
+  }
+};
+
+TEST_F(ManyAddressesTest, ShortHoldLastsUntilItsAddressHasHadItsProbes) {
+  start_with_addresses(8);
+  expect_hold_ends_after(kSampleDuration);
+}
+
+TEST_F(ManyAddressesTest, DefaultHoldEndsOnTime) {
+  set_hold_duration(PartialLossMonitor::kMaxHoldDuration);
+  start_with_addresses(30);
+  expect_hold_ends_after(PartialLossMonitor::kMaxHoldDuration);
+}
+
+TEST_F(ManyAddressesTest, RestartEndsNoHoldThatAwaitsItsProbes) {
+  start_with_addresses(8);
+  advance_time(kSampleDuration / 2);
+  ASSERT_TRUE(resume_process());
+  advance_time(kSampleDuration / 2 - 1s);
+  EXPECT_TRUE(has_record());
+  advance_time(kSampleDuration / 2);
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(ManyAddressesTest, ShortHoldWaitsFromTheStartOfALossTowardAHealthyBorder) {
+  start_with_addresses(8);
+  const Endpoint next_hop = router_next_hops.front();
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(send_request(1));
+    router_next_hops.front() = Endpoint{};
+    advance_time(2 * kSampleDuration);
+    ASSERT_TRUE(has_record()) << "round=" << round;
+    router_next_hops.front() = next_hop;
+    advance_time(2 * kSampleDuration);
+    ASSERT_FALSE(has_record()) << "round=" << round;
+  }
+}
+
+TEST(PartialLossMonitorTest, MinimumHoldFallsOnlyAsFasterProbesAreSent) {
+  PartialLossMonitor monitor(/*seed=*/1);
+  PartialLossMonitor::Heartbeat heartbeat{.hold_duration = 5s, .border_count = 4};
+  MonotonicTime current_time;
+  const auto run_heartbeats = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      for (const auto& probe : monitor.handle_heartbeat(heartbeat, current_time += 1s).probes) {
+        monitor.handle_answer(kFailedBorder.address, probe);
+      }
+    }
+    return monitor.get_min_hold_duration(heartbeat) - PartialLossMonitor::kDetectionDelay;
+  };
+  for (std::uint32_t index = 0; index < 16; ++index) {
+    heartbeat.addresses[Ipv4Address(kPublicAddress.get_value() + index)] = true;
+  }
+  EXPECT_EQ(run_heartbeats(100), 48s);
+
+  heartbeat.addresses = {{kPublicAddress, true}};
+  EXPECT_EQ(run_heartbeats(1), 33s);
+  EXPECT_EQ(run_heartbeats(2), 3s);
 }
 
 }  // namespace

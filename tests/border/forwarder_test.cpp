@@ -169,6 +169,33 @@ TEST_F(ForwarderTest, AddressProbeReportsOnlyRecentDropsOfItsAddress) {
   EXPECT_TRUE(has_recent_drops());
 }
 
+TEST_F(ForwarderTest, AddressProbeNamesThePortsOfDropsOnlyIfOneRangeHasThemAll) {
+  uplink_.can_loop = true;
+  tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kPublicAddress});
+  deliver_frames(get_host_underlay(kHolder));
+  using Report = std::pair<bool, std::optional<std::uint16_t>>;
+  const auto report_drop = [&](IpProtocol protocol, std::uint16_t port, bool is_fragment = false) {
+    forwarder_.get_recent_drops().record_drop(
+        {.destination = {kPublicAddress, port}, .protocol = protocol, .is_fragment = is_fragment}, time_);
+    send_inbound(uplink_.packets.at(0));
+    const auto answer = take_frames(tunnel::FrameKind::AddressProbe).at(0).second.get_address_probe();
+    return Report(answer.has_recent_drops, answer.first_dropped_port);
+  };
+  const Report all_ports(true, std::nullopt);
+
+  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), Report(false, std::nullopt));
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 2048), Report(true, 2048));
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 3071), Report(true, 2048));
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
+  time_ += RecentDrops::kLifetime;
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), Report(true, 64512));
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535, /*is_fragment=*/true), all_ports);
+  time_ += RecentDrops::kLifetime;
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 1), Report(true, 0));
+  EXPECT_EQ(report_drop(IpProtocol::Icmp, 1), all_ports);
+}
+
 TEST_F(ForwarderTest, AddressProbeReturnsThroughTheRelayOfItsHost) {
   uplink_.can_loop = true;
   const Endpoint peer = get_border_underlay(1);

@@ -80,7 +80,7 @@ TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
                          true,      0x8000'0001, true, true, true};
   const BorderNotice notice{HostId(16), Ipv4Address(17), 18ms};
   const AddressProbe address_probe{
-      HostId(19), Ipv4Address(20), std::uint64_t{21} << 40U, true, {22, 23}};
+      HostId(19), Ipv4Address(20), std::uint64_t{21} << 40U, true, {22, 23}, 0, false, 0xfc00};
   const Fenced fenced{HostId(11), LeaseId(std::uint64_t{12} << 40U), {13, 14}};
   append_control(bundler_, kPeer, probe);
   append_packet();

@@ -34,6 +34,16 @@ bool is_borrower(const Lease& lease, const Lease::Owner& owner) {
 
 }  // namespace
 
+void Lease::record_port_loss(Duration duration, MonotonicTime current_time) {
+  port_loss += duration;
+  port_loss_time = current_time;
+  // A shared lease's earlier holds have no records to extend.
+  has_unowned_stray |= is_shared();
+  if (is_in_probation()) {
+    *probation_end_time += duration;
+  }
+}
+
 const Vm* Lease::find_flow_owner(const flow::Key& key) const {
   const auto owner = std::ranges::find_if(owners, [&](const Owner& other) {
     const FlowState state = find_record_state(other.vm->get_tables(), key);
@@ -199,13 +209,16 @@ void LeaseTable::record_stray(Lease& lease, const flow::Key& key) {
 
 void LeaseTable::record_port_loss(Duration duration, Endpoint endpoint) {
   for (Lease* const lease : list_overlapping_leases(endpoint, 1)) {
-    lease->port_loss += duration;
-    lease->port_loss_time = host_.current_time;
-    // A shared lease's earlier holds have no records to extend.
-    lease->has_unowned_stray |= lease->is_shared();
-    if (lease->is_in_probation()) {
-      *lease->probation_end_time += duration;
-    }
+    lease->record_port_loss(duration, host_.current_time);
+  }
+}
+
+void LeaseTable::record_border_drop(Endpoint first_endpoint, std::uint32_t port_count) {
+  const MonotonicTime current_time = host_.current_time;
+  for (Lease* const lease : list_overlapping_leases(first_endpoint, port_count)) {
+    const MonotonicTime start_time = std::max(std::exchange(lease->border_drop_time, current_time),
+                                              current_time - host_.min_hold_duration);
+    lease->record_port_loss(current_time - start_time, current_time);
   }
 }
 

@@ -34,6 +34,8 @@ struct Lease {
   void extend_hold(const OutageClock& clock, Duration duration) {
     hold_end_time = std::max(hold_end_time, clock.get_listening_deadline(config.address, duration));
   }
+  /// Adds the `duration` before `current_time` to `port_loss` and to the probation.
+  void record_port_loss(Duration duration, MonotonicTime current_time);
   /// These two are for a shared lease, where a VM that borrows a port has a Foreign record of each
   /// tuple that another VM has there. Returns the VM whose record of `key` is not such a copy.
   const Vm* find_flow_owner(const flow::Key& key) const;
@@ -52,6 +54,8 @@ struct Lease {
   /// its end.
   Duration port_loss{};
   MonotonicTime port_loss_time = MonotonicTime::min();
+  /// When a border last reported such a loss.
+  MonotonicTime border_drop_time = MonotonicTime::min();
   /// A datagram may have arrived for ports that nobody owns, so the next holder needs a probation.
   bool has_unowned_stray = false;
   /// An earlier agent's probation did not record the strays of every owner's slice.
@@ -83,6 +87,8 @@ class LeaseTable {
   void record_stray(Lease& lease, const flow::Key& key);
   /// See Translator::record_port_loss.
   void record_port_loss(Duration duration, Endpoint endpoint);
+  /// See Translator::record_border_drop.
+  void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count);
 
   /// Releases the lease if no owner needs it, and returns whether it did.
   bool release_if_idle(Lease& lease);

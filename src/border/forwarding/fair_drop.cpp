@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "packet/parse.h"
-
 namespace blocknat::border {
 namespace {
 
@@ -43,15 +41,17 @@ void interleave_candidates(std::vector<Candidate>& candidates, std::uint64_t Can
 }  // namespace
 
 std::size_t drop_busiest_destinations(std::vector<std::span<std::uint8_t>>& packets,
-                                      const std::function<void(Ipv4Address)>& on_drop) {
+                                      const std::function<void(const ParsedPacket&)>& on_drop) {
   std::vector<Candidate> candidates(packets.size());
   std::ranges::transform(packets, candidates.begin(), make_candidate);
   interleave_candidates(candidates, &Candidate::port_range_key);
   interleave_candidates(candidates, &Candidate::address_key);
   for (const Candidate& candidate : std::span(candidates).subspan(candidates.size() / 4)) {
     if (candidate.rank != 0) {
+      if (ParsedPacket parsed; parse_packet(*candidate.packet, parsed) == ParseStatus::Ok) {
+        on_drop(parsed);
+      }
       *candidate.packet = {};
-      on_drop(Ipv4Address(static_cast<std::uint32_t>(candidate.address_key)));
     }
   }
   return std::erase_if(packets, [](std::span<std::uint8_t> packet) { return packet.empty(); });

@@ -198,7 +198,7 @@ bool Forwarder::return_address_probe(std::span<const std::uint8_t> packet) {
     return false;
   }
   tunnel::AddressProbe probe = parse_looped_probe(packet);
-  probe.has_recent_drops = get_recent_drops().has_drop(probe.public_address, current_time_);
+  get_recent_drops().fill_answer(probe, current_time_);
   probe.revision = view_.revision;
   const Endpoint* underlay = view_.table->host_underlays.find_value(probe.host_id);
   const Ipv4Address source(view_header<Ipv4Header>(packet.data()).source.get());
