@@ -31,14 +31,22 @@ run in 13 would succeed.
 **Cost.** With 16 borders and default timeouts, one more probe a second per host and address, and 64 a second per host
 during a fault.
 
-**Limits.** Beyond 16 probes a second per host, each address gets only one a second, so a hold of a few seconds can end
-before the fault shows. That is open: `test_short_hold_on_a_host_with_many_addresses` is expected to fail, and did in 5 of 10 runs. More probes
-would overload the borders of a large region, and stretching the holds to fit the budget would delay every release there. The default timeouts need about one
-probe a second.
+**Short holds.** The addresses share 16 probes a second, so a hold of a few seconds could end before the fault showed:
+`test_short_hold_on_a_host_with_many_addresses` failed in 5 of 10 runs. More probes would overload the borders of a large region. A hold now lasts at least
+as long as its address's latest 12 probes per border have taken, plus the 3 s that confirm a fault. The budget always covers a hold of 180 s.
+
+- Slowing the address's clock instead was rejected: one tenant's short timeouts would have stretched its neighbours' holds, and the clock's accounting would have cut off a fault's backdating.
+- A restarted agent takes a deleted VM's timeouts from its table. It would otherwise probe for 180 s.
+- `ReplyPathTest` expected holds of 5 s with 16 borders to end on time, after 2 probes per border. Its holds are now 15 s, with the same margins.
+
+**Cost** of that, by the formula that `ManyAddressesTest` checks: none with default timeouts, except 1.08 instead of 1 probe a second for each address of a host with more than 14.
+Otherwise `udp_timeout` plus `reuse_delay` acts as at least 4 s and 3 s + 0.75 s × borders × addresses, up to 180 s. With 16 borders, that is 15 s for one address and 99 s for eight.
+
+**Limits.** A probation is not extended, and an ICMP hold only as much as a UDP hold, so either can have fewer probes. With 16 borders, the default ICMP hold has 8 per border.
 
 A fault that is much shorter than a hold may be missed. It cannot be known, like any single lost packet: nothing shows a loss between two probes.
 
 **Restarts.** A restarted agent began its sample anew, and a hold could end before it had found the fault again. The checkpoint now has the path that the agent is
 [repeating](bug-N131-partial-share-loss.md) (`RestartedAgentKeepsWatchingALostPath`), at the cost of one more checkpoint for each confirmed fault.
 
-**Tests.** `test_router_drops_the_replies_toward_one_border`, and `ReplyPathTest`.
+**Tests.** `test_router_drops_the_replies_toward_one_border`, `test_short_hold_on_a_host_with_many_addresses`, `ReplyPathTest` and `ManyAddressesTest`.

@@ -12,5 +12,16 @@ is no cost.
 
 **Test.** `FloodedPortTest`.
 
-**Open again.** The tester's script shows the bug in 5 of 5 runs of 8bcc463e, and in 4 of 4 of 4d552e7: about 795 of 798 blocks stay leased. `FloodedPortTest` still passes.
-The probable cause is [N103](bug-N103-border-drops-as-silence.md) or N44, which stop an address's holds while its probes are lost or its border drops packets. That was not confirmed.
+**It returned** with the fix of [N103](bug-N103-border-drops-as-silence.md): about 795 of 798 blocks stayed leased in every run of the tester's script, while `FloodedPortTest` passed.
+An instrumented agent showed why. In 25 s, one border shed 2.6 million packets of the flood and marked 367 of 1,230 probes as having recent drops, which stopped
+the whole address's holds. The agent's own socket never overflowed, and its limit stayed on one port.
+
+**Second fix.** If all of a border's recent drops for an address are UDP packets to one aligned range of 1,024 ports, its answer names the range. The agent then counts
+that probe as returned, and delays the holds and probations of the range's blocks by the time since the last such answer, up to a whole hold. Shed TCP packets mark nothing.
+The old flag stays set, so an earlier agent still delays the whole address. The frame had no room for a finer range.
+
+**Cost.** A flood keeps up to 16 blocks of 64 ports. Drops in two ranges within a second, of ICMP or of fragments still delay the whole address, and an overflow of the
+border's queue all addresses. The border parses each shed packet once more.
+
+**Tests.** `test_flood_to_one_port_keeps_no_distant_block_leased`, `AddressProbeNamesThePortsOfDropsOnlyIfOneRangeHasThemAll`, `HoldWaitsWhileABorderDropsPacketsToItsPorts` and
+`HoldEndsOnTimeWhileABorderDropsPacketsToOtherPorts`.

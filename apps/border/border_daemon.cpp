@@ -308,6 +308,7 @@ void BorderDaemon::update_idle_state(MonotonicTime current_time) {
     sent_count += counters.answerable_packets.get_value();
     direct_count += counters.unanswered_direct_packets.get_value();
   }
+  uplink_monitor_.restore_history(core_.get_shared_state().take_reported_history(), current_time);
   uplink_monitor_.record_direct_count(direct_count);
   uplink_monitor_.set_peer_reception_time(core_.get_peer_reception_time());
   uplink_monitor_.record_counts(internet_count, sent_count, current_time);
@@ -317,6 +318,7 @@ void BorderDaemon::update_idle_state(MonotonicTime current_time) {
   uplink_outage_file_.set_value(uplink_monitor_.expects_outage(), current_time);
   core_.get_shared_state().set_uplink_status(
       {uplink_monitor_.is_idle(), uplink_monitor_.suspects_outage()});
+  core_.get_shared_state().set_uplink_history(uplink_monitor_.get_history(current_time));
   if (std::exchange(inbound_packet_count_, count) != count) {
     last_inbound_time_ = current_time;
   }

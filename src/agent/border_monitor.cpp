@@ -190,8 +190,24 @@ void BorderMonitor::handle_probe_reply(Ipv4Address source, const tunnel::ProbeRe
   if (reply.is_forwarding) {
     last_reply_time_ = current_time;
   }
+  exchange_uplink_history(*border);
   update_health(*border);
   update_deadline();
+}
+
+void BorderMonitor::exchange_uplink_history(const Border& border) {
+  using enum tunnel::UplinkHistory;
+  if (border.last_reply.uplink_history != Unknown) {
+    uplink_history_ = NoSteadyTraffic;
+    for (const Border& other : borders_) {
+      if (!other.is_silent && other.last_reply.uplink_history != Unknown) {
+        uplink_history_ = std::max(uplink_history_, other.last_reply.uplink_history);
+      }
+    }
+  } else if (uplink_history_ != NoSteadyTraffic) {
+    tunnel::append_control(tunnel_, border.endpoint,
+                           tunnel::UplinkReport{border.last_reply.host_id, uplink_history_});
+  }
 }
 
 void BorderMonitor::handle_member(const tunnel::BorderMember& member) {

@@ -145,6 +145,9 @@ class BorderMonitor {
   /// A border that passes the check on ends its own relay through `border`. `uses_every_border`
   /// thus also ends those that a previous agent requested, of which this one knows nothing.
   void send_path_check(const Border& border, bool uses_every_border);
+  /// Remembers what the borders know of their uplinks, and returns it to `border` if that has lost
+  /// it.
+  void exchange_uplink_history(const Border& border);
   void record_late_reply(BorderId border_id);
   Duration scale_interval(Duration interval) const {
     return is_congested() ? kCongestionFactor * interval : interval;
@@ -167,6 +170,8 @@ class BorderMonitor {
   std::uint64_t failure_count_ = 0;
   std::uint64_t probe_count_ = 0;
   std::uint64_t rotation_count_ = 0;
+  /// The strongest of the answering borders, when one last knew its own. Never Unknown.
+  tunnel::UplinkHistory uplink_history_ = tunnel::UplinkHistory::NoSteadyTraffic;
   bool is_scan_requested_ = false;
   MonotonicTime next_scan_time_;
   TokenBucket scan_budget_;

@@ -497,7 +497,8 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
       .addresses = addresses_.get_reachability(),
       // restart_unrouted_probations covers the newer leases.
       .required_revisions = leases_.list_routed_revisions(borders.get_forwarding_revision()),
-      .hold_duration = std::min(PartialLossMonitor::kMaxHoldDuration, translator_.get_shortest_udp_hold()),
+      .hold_duration =
+          std::min(PartialLossMonitor::kMaxHoldDuration, translator_.get_shortest_udp_hold()),
       .border_count = borders.get_border_count(),
       .is_congested = borders.is_congested(),
       .is_paused = has_host_loss || !addresses_.has_answer() || addresses_.is_unverified()};

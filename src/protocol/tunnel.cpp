@@ -17,6 +17,8 @@ constexpr std::uint32_t kRecentDropsFlag = 128;
 constexpr std::uint32_t kAcceptsPaddedProbesFlag = 256;
 constexpr std::uint32_t kPaddedFlag = 512;
 constexpr std::uint32_t kPacketSizeShift = 16;
+/// The UplinkHistory of a ProbeReply or an UplinkReport has the two highest bits.
+constexpr std::uint32_t kUplinkHistoryShift = 30;
 /// These two are for an AddressProbe only.
 constexpr std::uint32_t kDropRangeFlag = 1;
 constexpr std::uint32_t kDropRangeMask = 0x10000 - AddressProbe::kDropRangeSize;
@@ -44,6 +46,9 @@ struct ControlFrame {
   boost::endian::big_uint64_t revision_sequence = 0;
 
   LogPosition get_revision() const { return {revision_epoch, revision_sequence}; }
+  UplinkHistory get_uplink_history() const {
+    return static_cast<UplinkHistory>(flags >> kUplinkHistoryShift);
+  }
   /// Includes the padding.
   std::size_t get_size() const {
     return kind == FrameKind::AddressProbe && (flags & kPaddedFlag) != 0
@@ -62,6 +67,10 @@ void append_frame(Bundler& bundler, Endpoint destination, LogPosition revision,
   std::uint8_t* bytes = bundler.append(destination, size);
   std::memcpy(bytes, &frame, sizeof frame);
   std::fill(bytes + sizeof frame, bytes + size, 0);
+}
+
+std::uint32_t to_flags(UplinkHistory history) {
+  return static_cast<std::uint32_t>(history) << kUplinkHistoryShift;
 }
 
 ControlFrame load_frame(std::span<const std::uint8_t> bytes) {
@@ -94,7 +103,8 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
                 (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
                 (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
                 (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) |
-                (reply.drops_padded_probes ? 0 : kAcceptsPaddedProbesFlag)});
+                (reply.drops_padded_probes ? 0 : kAcceptsPaddedProbesFlag) |
+                to_flags(reply.uplink_history)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -190,6 +200,13 @@ void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& 
                 .argument = permit.probe_destination.get_value()});
 }
 
+void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::UplinkReport,
+                .host_id = report.host_id.get_value(),
+                .flags = to_flags(report.history)});
+}
+
 Probe Frame::get_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
@@ -212,7 +229,8 @@ ProbeReply Frame::get_probe_reply() const {
           .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
           .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
           .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
-          .drops_padded_probes = (frame.flags & kAcceptsPaddedProbesFlag) == 0};
+          .drops_padded_probes = (frame.flags & kAcceptsPaddedProbesFlag) == 0,
+          .uplink_history = frame.get_uplink_history()};
 }
 
 Fenced Frame::get_fenced() const {
@@ -286,13 +304,17 @@ EgressPermit Frame::get_egress_permit() const {
   return {get_host_id(), frame.identifier, Ipv4Address(frame.argument)};
 }
 
+UplinkReport Frame::get_uplink_report() const {
+  return {get_host_id(), load_frame(bytes_).get_uplink_history()};
+}
+
 std::size_t FrameReader::get_control_frame_size() const {
   if (remaining_.size() < kControlFrameSize) {
     return 0;
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   const bool is_valid = header.is_valid() && header.kind >= FrameKind::Probe &&
-                        header.kind <= FrameKind::EgressPermit;
+                        header.kind <= FrameKind::UplinkReport;
   return is_valid ? load_frame(remaining_).get_size() : 0;
 }
 

@@ -29,6 +29,24 @@ struct Probe {
   bool operator==(const Probe&) const = default;
 };
 
+/// What a border knows of earlier packets from the internet (S10). The first three are ordered by
+/// the strength of their evidence.
+enum class UplinkHistory : std::uint8_t {
+  /// Also the value of a border of an earlier release.
+  NoSteadyTraffic,
+  SteadyTraffic,
+  /// Steady traffic has stopped arriving, although packets left.
+  Outage,
+  /// The border may have lost it with its disk, and requests an UplinkReport.
+  Unknown,
+};
+
+/// Agent to border: returns what the borders said before the receiver started.
+struct UplinkReport {
+  HostId host_id;
+  UplinkHistory history = UplinkHistory::NoSteadyTraffic;
+};
+
 /// Border to agent.
 struct ProbeReply {
   static constexpr Duration kUplinkIdleDelay = 3s;
@@ -55,6 +73,7 @@ struct ProbeReply {
   bool lacks_router_hop = false;
   /// The border is of an earlier release, which drops a looped probe with a `packet_size`.
   bool drops_padded_probes = false;
+  UplinkHistory uplink_history = UplinkHistory::NoSteadyTraffic;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -121,8 +140,8 @@ struct AddressProbe {
   std::uint16_t packet_size = 0;
   /// In an answer: the frame is as large as a data frame with a packet of `packet_size`.
   bool is_padded = false;
-  /// With `has_recent_drops`: all of them were to the kDropRangeSize ports from this multiple of it.
-  /// Agents of earlier releases ignore it.
+  /// With `has_recent_drops`: all of them were to the kDropRangeSize ports from this multiple of
+  /// it. Agents of earlier releases ignore it.
   std::optional<std::uint16_t> first_dropped_port;
 
   bool operator==(const AddressProbe&) const = default;
@@ -226,6 +245,7 @@ void append_control(Bundler& bundler, Endpoint destination, const MembershipQuer
 void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member);
 void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request);
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit);
+void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -255,6 +275,7 @@ class Frame {
   BorderMember get_border_member() const;
   EgressRequest get_egress_request() const;
   EgressPermit get_egress_permit() const;
+  UplinkReport get_uplink_report() const;
 
  private:
   const DataHeader& get_header() const {

@@ -7,7 +7,8 @@
 namespace blocknat::agent {
 namespace {
 
-/// The shortest hold in which the budget of probes suffices for one address and kBorderCount borders.
+/// The shortest hold in which the budget of probes suffices for one address and kBorderCount
+/// borders.
 constexpr Duration kHoldDuration = 15s;
 constexpr Endpoint kFailedBorder = get_border_endpoint(5);
 
@@ -253,6 +254,25 @@ TEST_F(ReplyPathTest, HoldWaitsForTheEndOfAnOutageBeyondTheRouter) {
   advance_time(600s);
   border_replies.at(kFailedBorder).is_uplink_idle = false;
   expect_whole_hold_remains();
+}
+
+TEST_F(ReplyPathTest, AgentReturnsTheLastUplinkHistoryToBordersThatHaveLostIt) {
+  using enum tunnel::UplinkHistory;
+  const auto run_with_history = [&](tunnel::UplinkHistory history) {
+    for (auto& [endpoint, reply] : border_replies) {
+      reply.uplink_history = history;
+    }
+    reported_uplink_histories.clear();
+    advance_time(2s * kBorderCount);
+    return std::set(reported_uplink_histories.begin(), reported_uplink_histories.end());
+  };
+  start_with_lease();
+  for (const tunnel::UplinkHistory history : {Outage, SteadyTraffic}) {
+    EXPECT_TRUE(run_with_history(history).empty());
+    EXPECT_EQ(run_with_history(Unknown), std::set{history});
+  }
+  run_with_history(NoSteadyTraffic);
+  EXPECT_TRUE(run_with_history(Unknown).empty());
 }
 
 TEST_F(ReplyPathTest, IdleUplinksAloneDelayNoHold) {

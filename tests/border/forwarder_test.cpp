@@ -176,9 +176,11 @@ TEST_F(ForwarderTest, AddressProbeNamesThePortsOfDropsOnlyIfOneRangeHasThemAll) 
   using Report = std::pair<bool, std::optional<std::uint16_t>>;
   const auto report_drop = [&](IpProtocol protocol, std::uint16_t port, bool is_fragment = false) {
     forwarder_.get_recent_drops().record_drop(
-        {.destination = {kPublicAddress, port}, .protocol = protocol, .is_fragment = is_fragment}, time_);
+        {.destination = {kPublicAddress, port}, .protocol = protocol, .is_fragment = is_fragment},
+        time_);
     send_inbound(uplink_.packets.at(0));
-    const auto answer = take_frames(tunnel::FrameKind::AddressProbe).at(0).second.get_address_probe();
+    const auto answer =
+        take_frames(tunnel::FrameKind::AddressProbe).at(0).second.get_address_probe();
     return Report(answer.has_recent_drops, answer.first_dropped_port);
   };
   const Report all_ports(true, std::nullopt);

@@ -36,6 +36,35 @@ TEST_F(UplinkMonitorTest, TrafficThatEndsInBothDirectionsIsNoOutage) {
   EXPECT_FALSE(monitor_.suspects_outage());
 }
 
+TEST_F(UplinkMonitorTest, ReportedSteadyTrafficReplacesALostDisk) {
+  run_traffic(5s, 0, 10);
+  EXPECT_EQ(monitor_.get_history(time_), tunnel::UplinkHistory::Unknown);
+  monitor_.restore_history(tunnel::UplinkHistory::SteadyTraffic, time_);
+  run_traffic(100ms, 0, 0);
+  EXPECT_TRUE(monitor_.suspects_outage());
+  EXPECT_EQ(monitor_.get_history(time_), tunnel::UplinkHistory::Outage);
+
+  run_traffic(UplinkMonitor::kMaxOutageDuration, 0, 10);
+  monitor_.restore_history(tunnel::UplinkHistory::Outage, time_);
+  run_traffic(100ms, 0, 10);
+  EXPECT_FALSE(monitor_.suspects_outage());
+  EXPECT_EQ(monitor_.get_history(time_), tunnel::UplinkHistory::NoSteadyTraffic);
+}
+
+TEST_F(UplinkMonitorTest, ReportedOutageContinuesWithoutSentPackets) {
+  monitor_.restore_history(tunnel::UplinkHistory::Outage, time_);
+  run_traffic(10s, 0, 0);
+  EXPECT_TRUE(monitor_.suspects_outage());
+}
+
+TEST_F(UplinkMonitorTest, ReportedOutageIsObsoleteAfterAReception) {
+  run_traffic(100ms, 1, 0);
+  monitor_.restore_history(tunnel::UplinkHistory::Outage, time_);
+  run_traffic(10s, 0, 0);
+  EXPECT_FALSE(monitor_.suspects_outage());
+  EXPECT_EQ(monitor_.get_history(time_), tunnel::UplinkHistory::SteadyTraffic);
+}
+
 TEST_F(UplinkMonitorTest, PauseAfterABurstIsNoOutage) {
   run_traffic(10s, 0, 100);
   EXPECT_FALSE(monitor_.suspects_outage());

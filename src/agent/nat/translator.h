@@ -119,10 +119,12 @@ class Translator {
   /// Likewise, for the block of `endpoint` alone.
   void record_port_loss(Duration duration, MonotonicTime current_time, Endpoint endpoint);
   /// Likewise for the blocks in a range of ports to which a border has just dropped packets. Probes
-  /// only sample that, so it excludes the time since the last call, up to the minimum hold duration.
-  void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count, MonotonicTime current_time);
-  /// Extends the UDP and ICMP holds of each VM by as much as its `udp_timeout` plus `reuse_delay` is
-  /// below `duration`. Initially 0.
+  /// only sample that, so it excludes the time since the last call, up to the minimum hold
+  /// duration.
+  void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count,
+                          MonotonicTime current_time);
+  /// Extends the UDP and ICMP holds of each VM by as much as its `udp_timeout` plus `reuse_delay`
+  /// is below `duration`. Initially 0.
   void set_min_hold_duration(Duration duration) { host_.min_hold_duration = duration; }
   /// Returns the smallest such sum, also of removed VMs with held ports, or Duration::max().
   Duration get_shortest_udp_hold() const;

@@ -58,7 +58,8 @@ Duration Translator::get_shortest_udp_hold() const {
   for (const std::unique_ptr<Vm>& vm : vms_) {
     if (vm != nullptr) {
       const flow::VmState& state = vm->get_tables().get_state();
-      duration = std::min<Duration>(duration, state.timeouts.udp_ms * 1ms + state.reuse_delay_ms * 1ms);
+      duration =
+          std::min<Duration>(duration, state.timeouts.udp_ms * 1ms + state.reuse_delay_ms * 1ms);
     }
   }
   return duration;

@@ -74,7 +74,10 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
                            .membership_digest = view_.membership_digest,
                            .is_uplink_idle = uplink_status.is_idle,
                            .suspects_uplink_outage = uplink_status.suspects_outage,
-                           .lacks_router_hop = uplink_.lacks_router_hop()});
+                           .lacks_router_hop = uplink_.lacks_router_hop(),
+                           .uplink_history = shared_state_.get_uplink_history()});
+  } else if (frame.get_kind() == tunnel::FrameKind::UplinkReport) {
+    shared_state_.record_uplink_report(frame.get_uplink_report());
   } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {
     shared_state_.get_witness_mailbox().post_reply({sender, frame.get_witness_reply()});
   } else if (frame.get_kind() == tunnel::FrameKind::MembershipQuery) {

@@ -39,7 +39,8 @@ class RecentDrops {
     }
   }
 
-  /// Sets the drops in the answer `probe`. They may include those of an address with the same index.
+  /// Sets the drops in the answer `probe`. They may include those of an address with the same
+  /// index.
   void fill_answer(tunnel::AddressProbe& probe, MonotonicTime current_time) const {
     const std::size_t index = get_index(probe.public_address);
     const RangeDrop drop = range_drops_[index].load();

@@ -4,8 +4,6 @@
 #include <iterator>
 #include <utility>
 
-#include "protocol/tunnel.h"
-
 namespace blocknat::border {
 
 void UplinkMonitor::record_counts(std::uint64_t received_count, std::uint64_t sent_count,
@@ -47,15 +45,38 @@ void UplinkMonitor::record_reception(MonotonicTime reception_time, std::uint64_t
     first_reception_time_ = reception_time;
   }
   if (reception_time >= first_reception_time_ + kSteadyDuration) {
-    steady_time_ = reception_time;
+    assume_steady_traffic(reception_time);
   } else if (is_idle_ && !suspects_outage_ && last_reception_time_ != MonotonicTime::min()) {
     // Only a burst that ends an ordinary pause does this: neither a flap of a failing link, nor the
     // first reception after a restart.
     steady_time_ = MonotonicTime::min();
+    has_history_ = true;
   }
   last_reception_time_ = reception_time;
   answered_count_ = sent_count;
   unanswered_direct_count_ = 0;
+}
+
+tunnel::UplinkHistory UplinkMonitor::get_history(MonotonicTime current_time) const {
+  using enum tunnel::UplinkHistory;
+  if (!has_history_) {
+    return Unknown;
+  }
+  if (!has_had_steady_traffic(current_time)) {
+    return NoSteadyTraffic;
+  }
+  return expects_outage_ ? Outage : SteadyTraffic;
+}
+
+void UplinkMonitor::restore_history(tunnel::UplinkHistory history, MonotonicTime current_time) {
+  using enum tunnel::UplinkHistory;
+  if (has_history_ || (history != SteadyTraffic && history != Outage)) {
+    return;
+  }
+  assume_steady_traffic(current_time);
+  if (history == Outage && last_reception_time_ == MonotonicTime::min()) {
+    assume_outage();
+  }
 }
 
 void UplinkMonitor::record_direct_count(std::uint64_t direct_count) {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/time.h"
+#include "protocol/tunnel.h"
 
 namespace blocknat::border {
 
@@ -36,7 +37,10 @@ class UplinkMonitor {
   bool has_had_steady_traffic(MonotonicTime current_time) const {
     return current_time < steady_time_ + kMaxOutageDuration;
   }
-  void assume_steady_traffic(MonotonicTime current_time) { steady_time_ = current_time; }
+  void assume_steady_traffic(MonotonicTime current_time) {
+    steady_time_ = current_time;
+    has_history_ = true;
+  }
   /// Returns true if only a reception can still prevent a suspicion. It waits for kSteadyDuration,
   /// so that steady traffic never changes it.
   bool expects_outage() const { return expects_outage_; }
@@ -46,6 +50,10 @@ class UplinkMonitor {
     expects_outage_ = true;
     suspects_outage_ = true;
   }
+  /// These two are for a successor without a disk, to which the agents return the history.
+  tunnel::UplinkHistory get_history(MonotonicTime current_time) const;
+  /// Does nothing unless get_history returns Unknown.
+  void restore_history(tunnel::UplinkHistory history, MonotonicTime current_time);
 
   /// Returns true if nothing has arrived for tunnel::ProbeReply::kUplinkIdleDelay.
   bool is_idle() const { return is_idle_; }
@@ -76,6 +84,8 @@ class UplinkMonitor {
   MonotonicTime last_reception_time_ = MonotonicTime::min();
   /// The last reception of steady traffic, unless later traffic has made it obsolete.
   MonotonicTime steady_time_ = MonotonicTime::min();
+  /// `steady_time_` has been set or erased.
+  bool has_history_ = false;
   bool is_idle_ = true;
   bool expects_outage_ = false;
   bool suspects_outage_ = false;

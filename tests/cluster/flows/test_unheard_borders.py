@@ -11,7 +11,6 @@ from audit.underlay import Underlay
 from datagram_flows import DatagramFlow, repeat_in_background, send_from_ports
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vms, list_leases, wait_for_floors, wait_until_connected
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS, TcpServer
 
 GATEWAYS = [declare_gateway("shop", udp_timeout="5s", icmp_timeout="1s", reuse_delay="5s")]
@@ -27,8 +26,7 @@ def start_cluster(create_cluster, tmp_path):
     return cluster
 
 
-@pytest.mark.parametrize("sends_after_restart, disk", [(True, "keep"), (False, "keep"), pytest.param(
-    True, "empty", marks=mark_known_bug("N99", "only the borders' disks record steady traffic", is_race=True))])
+@pytest.mark.parametrize("sends_after_restart, disk", [(True, "keep"), (False, "keep"), (True, "empty")])
 def test_border_restarts_during_an_outage_beyond_the_router(create_cluster, tmp_path, sends_after_restart, disk):
     cluster = start_cluster(create_cluster, tmp_path)
     flow = DatagramFlow(cluster, "old")
@@ -54,8 +52,7 @@ def test_border_restarts_during_an_outage_beyond_the_router(create_cluster, tmp_
         cluster.run_cli("dev", "kill", "border-0")
         cluster.run_cli("dev", "start", "border-0", "--disk", disk)
         time.sleep(20)  # Twice udp_timeout plus reuse_delay.
-        assert_fixed(lease_id in [lease["id"] for lease in list_leases(cluster, "shop")],
-                     "released while its peer sent")
+        assert lease_id in [lease["id"] for lease in list_leases(cluster, "shop")], "released while its peer sent"
 
 
 def test_connections_open_or_are_refused_while_no_border_hears_a_controller(create_cluster, tmp_path):
