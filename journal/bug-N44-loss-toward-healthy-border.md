@@ -40,7 +40,11 @@ as long as its address's latest 12 probes per border have taken, plus the 3 s th
 - `ReplyPathTest` expected holds of 5 s with 16 borders to end on time, after 2 probes per border. Its holds are now 15 s, with the same margins.
 
 **Cost** of that, by the formula that `ManyAddressesTest` checks: none with default timeouts, except 1.08 instead of 1 probe a second for each address of a host with more than 14.
-Otherwise `udp_timeout` plus `reuse_delay` acts as at least 4 s and 3 s + 0.75 s × borders × addresses, up to 180 s. With 16 borders, that is 15 s for one address and 99 s for eight.
+Otherwise `udp_timeout` plus `reuse_delay` is raised to 3 s + 0.75 s × borders × addresses (of which at most 16 count), up to 180 s. With 16 borders, that is 15 s for one address and 99 s for eight.
+
+**Open** for a hold of 4 s or less, which `apply` warns about and a tenant cannot set: `test_hold_within_the_transit_time_on_a_host_with_many_addresses` is expected to fail.
+Extending those too was tried. In `reassignment-after-release`, the hold of 3 s became 6 s, and 39% of the neighbour's connections were refused. Overload alone can delay a reply
+for such a hold's whole length, so it keeps its speed.
 
 **Limits.** A probation is not extended, and an ICMP hold only as much as a UDP hold, so either can have fewer probes. With 16 borders, the default ICMP hold has 8 per border.
 

@@ -4,6 +4,7 @@
 
 #include "agent/queries.h"
 #include "agent/version1_flows.h"
+#include "state/resources/defaults.h"
 
 namespace blocknat::agent {
 namespace {
@@ -199,7 +200,7 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   addresses_.inherit_answer(checkpoint.has_returned_probe());
   if (addresses_.has_answer()) {
     // The first sweep precedes the first heartbeat, which sets the actual value.
-    translator_.set_min_hold_duration(PartialLossMonitor::kMaxHoldDuration);
+    translator_.set_min_hold_duration(PartialLossMonitor::kMaxHoldDuration, kMaxTransitTime);
   }
   apply_tunnel_config();
   vms_.apply_config(view_.get_config(), current_time);
@@ -509,8 +510,10 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   }
   const PartialLossMonitor::Actions actions =
       partial_losses_.handle_heartbeat(heartbeat, current_time);
+  // A gateway with a hold within kMaxTransitTime has chosen fast reuse over P1.
   translator_.set_min_hold_duration(
-      addresses_.is_unverified() ? 0s : partial_losses_.get_min_hold_duration(heartbeat));
+      addresses_.is_unverified() ? 0s : partial_losses_.get_min_hold_duration(heartbeat),
+      kMaxTransitTime);
   const std::uint16_t packet_size = borders.can_pad_probes() ? probe_packet_size_ : 0;
   for (tunnel::AddressProbe probe : actions.probes) {
     probe.packet_size = packet_size;

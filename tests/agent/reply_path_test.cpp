@@ -339,6 +339,18 @@ TEST_F(ManyAddressesTest, DefaultHoldEndsOnTime) {
   expect_hold_ends_after(PartialLossMonitor::kMaxHoldDuration);
 }
 
+TEST_F(ManyAddressesTest, HoldWithinTheTransitTimeEndsOnTime) {
+  set_hold_duration(4s);
+  start_with_addresses(8);
+  expect_hold_ends_after(4s);
+}
+
+TEST_F(ManyAddressesTest, HoldJustAboveTheTransitTimeAwaitsItsProbes) {
+  set_hold_duration(4100ms);
+  start_with_addresses(8);
+  expect_hold_ends_after(kSampleDuration);
+}
+
 TEST_F(ManyAddressesTest, RestartEndsNoHoldThatAwaitsItsProbes) {
   start_with_addresses(8);
   advance_time(kSampleDuration / 2);

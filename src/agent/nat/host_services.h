@@ -62,6 +62,7 @@ struct HostServices {
   OutageClock outages;
   /// See Translator::set_min_hold_duration.
   Duration min_hold_duration{};
+  Duration exempt_hold_duration{};
   Duration sweep_phase = random.draw_duration(0s, 60s);
   MonotonicTime next_deadline = kNoDeadline;
   bool has_control_update = false;

@@ -124,8 +124,11 @@ class Translator {
   void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count,
                           MonotonicTime current_time);
   /// Extends the UDP and ICMP holds of each VM by as much as its `udp_timeout` plus `reuse_delay`
-  /// is below `duration`. Initially 0.
-  void set_min_hold_duration(Duration duration) { host_.min_hold_duration = duration; }
+  /// is below `duration`, unless that sum is at most `exempt_duration`. Initially 0.
+  void set_min_hold_duration(Duration duration, Duration exempt_duration) {
+    host_.min_hold_duration = duration;
+    host_.exempt_hold_duration = exempt_duration;
+  }
   /// Returns the smallest such sum, also of removed VMs with held ports, or Duration::max().
   Duration get_shortest_udp_hold() const;
   /// Notes an inbound packet that the caller will not deliver. If it is UDP or ICMP, its peer is

@@ -9,11 +9,12 @@ import pytest
 from datagram_flows import open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_for_floors,
                          wait_until_connected)
+from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 GATEWAY = declare_gateway("shop", block_size=1024, udp_timeout="4s", icmp_timeout="1s", reuse_delay="3s")
 # Without any VM, host-0 would probe only every 5 s, and release its block that much later.
-GATEWAYS = [GATEWAY, declare_gateway("blog", 2, reuse_delay="3s")]
+OTHER_GATEWAY = declare_gateway("blog", 2, reuse_delay="3s")
 VMS = [declare_vm("old", "shop"), declare_vm("new", "shop", "host-1"), declare_vm("blog", "blog")]
 FAULT_DURATION = 15
 UDP_PAYLOAD_OFFSET = 28
@@ -35,10 +36,10 @@ def add_fault_table(cluster, namespace, rules):
 
 
 def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_size=0, extra_address_count=0,
-                        namespace="router"):
+                        namespace="router", gateway=GATEWAY):
     """Deletes the VM `old` while `rules` in `namespace` drop its streams, and returns how many then reach `new`."""
     extra_gateways = [declare_gateway(f"extra-{index}", 10 + index) for index in range(extra_address_count)]
-    gateways = GATEWAYS + extra_gateways
+    gateways = [gateway, OTHER_GATEWAY, *extra_gateways]
     vms = VMS + [declare_vm(gateway["name"], gateway["name"]) for gateway in extra_gateways]
     manifest_path = tmp_path / "region.json"
     manifest_path.write_text(json.dumps(dict(gateways=gateways, vms=vms)))
@@ -71,7 +72,7 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_s
         arriving_ports = capture_stream_ports(cluster.create_socket("old", socket.SOCK_RAW, socket.IPPROTO_UDP))
         endpoints -= {endpoint for endpoint in endpoints if endpoint[1] in arriving_ports}
         cluster.apply_manifest(delete=[dict(kind="vm", name="old")],
-                               gateways=[GATEWAY | dict(min_ports_per_vm=PORTS_PER_ADDRESS)])
+                               gateways=[gateway | dict(min_ports_per_vm=PORTS_PER_ADDRESS)])
         deadline = time.monotonic() + FAULT_DURATION
         while time.monotonic() < deadline and any(lease["id"] in lease_ids for lease in list_leases(cluster, "shop")):
             time.sleep(0.3)
@@ -103,6 +104,13 @@ def test_router_drops_half_of_the_flows_toward_one_border(create_cluster, tmp_pa
 def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 4, DEAD_BOND_MEMBER_RULES, extra_address_count=8)
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
+
+
+@mark_known_bug("N44", "a hold of 4 s or less does not wait for its probes", is_race=True)
+def test_hold_within_the_transit_time_on_a_host_with_many_addresses(create_cluster, tmp_path):
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 4, DEAD_BOND_MEMBER_RULES, extra_address_count=8,
+                                       gateway=GATEWAY | dict(udp_timeout="3s", reuse_delay="1s"))
+    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
 
 
 def test_router_drops_only_large_packets(create_cluster, tmp_path):
