@@ -40,6 +40,7 @@ false silences, and failures shorter than 500 ms. The workers dropped their queu
 | With the fix | 4 | 0 | 72 in all | 0.74 and 1.14 |
 
 The last two columns are from one run each. With 1,200 agents, the probers took 2.69 of the three CPUs until the run ended, and 34,356 connections failed; with the fix, none.
+With 750 agents and an exchange every 8 s, 4,282 flows broke; with the fix, none. Those are single runs too.
 
 **Wrong guesses.** The run that collapsed was pinned to CPUs, like the one that passed: it has four VM workers. The agents' probes fall during the overload.
 
