@@ -58,6 +58,8 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   std::optional<TunneledPacket> send_request(std::uint16_t source_port, VmId vm_id = kVmId);
   /// Sends the server's reply from `source`, and returns whether a VM received it.
   bool send_reply(const TunneledPacket& request, Endpoint source = get_border_endpoint(1));
+  /// Delivers the frames that `append_frames` adds, as a datagram from their destination.
+  void deliver_frames(const std::function<void(Bundler&)>& append_frames);
   void send_fenced(const TunneledPacket& request, std::uint64_t border_sequence);
   void return_path_check(Endpoint border);
   void send_notice(Endpoint sender, Endpoint failed_border, Duration lifetime);
@@ -115,8 +117,6 @@ class AgentHarness : public AgentEnvironment, public DatagramSink {
   void send_datagrams(std::span<const Datagram> datagrams) override;
 
   void create_core(std::vector<std::uint64_t> dead_process_nonces);
-  /// Delivers the frames that `append_frames` adds, as a datagram from their destination.
-  void deliver_frames(const std::function<void(Bundler&)>& append_frames);
   void answer_pending_messages();
 
   std::uint64_t process_count_ = 0;
