@@ -69,11 +69,17 @@ class BorderSelector {
 
   /// Like send_packet, but does not record a first packet.
   bool repeat_packet(HostId host_id, LeaseId lease_id, std::span<const std::uint8_t> packet) {
+    return send_on_flow_path(host_id, lease_id, lease_id, packet);
+  }
+
+  /// Queues `packet` under `lease_id`, for the border of the flows of `flow_lease_id`.
+  bool send_on_flow_path(HostId host_id, LeaseId flow_lease_id, LeaseId lease_id,
+                         std::span<const std::uint8_t> packet) {
     if (selection_.is_empty) [[unlikely]] {
       return false;
     }
     // Choosing by lease keeps the packets and fragments of a flow in order.
-    const Endpoint border = selection_.endpoints[lease_id.get_value() % kSelectedBorderCount];
+    const Endpoint border = selection_.endpoints[flow_lease_id.get_value() % kSelectedBorderCount];
     std::memcpy(tunnel::append_data(tunnel_, border, host_id, lease_id, packet.size()),
                 packet.data(), packet.size());
     return true;

@@ -86,6 +86,13 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
       count_unroutable_packet();
     }
   }
+  void send_fragment_to_border(LeaseId flow_lease_id, LeaseId lease_id,
+                               std::span<const std::uint8_t> fragment) override {
+    if (!services_.border_selector.send_on_flow_path(probe_.host_id, flow_lease_id, lease_id,
+                                                     fragment)) {
+      count_unroutable_packet();
+    }
+  }
   void count_unroutable_packet() { ++counters_.unroutable_packets; }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;

@@ -21,6 +21,12 @@ class TranslatorSink {
   virtual ~TranslatorSink() = default;
   virtual void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) = 0;
   virtual void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) = 0;
+  /// Like send_to_border, for a fragment that must follow the packets of `flow_lease_id`. A sink
+  /// with several borders overrides it.
+  virtual void send_fragment_to_border(LeaseId /*flow_lease_id*/, LeaseId lease_id,
+                                       std::span<const std::uint8_t> fragment) {
+    send_to_border(lease_id, fragment);
+  }
   /// Called if the TableStore cannot create a table. The Translator tries again.
   virtual void report_error(const Error& /*error*/) {}
   /// Called for gateways with `flow_log`.

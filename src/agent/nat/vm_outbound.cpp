@@ -336,8 +336,8 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
     packet.should_forward = false;
     LeaseId lease_id = packet.lease_id;
     fragment_packet(packet.get_bytes(), host_.options.tunnel_mtu, [&](auto fragment) {
-      host_.sink.send_to_border(std::exchange(lease_id, LeaseId(identification.lease_id)),
-                                fragment);
+      host_.sink.send_fragment_to_border(
+          packet.lease_id, std::exchange(lease_id, LeaseId(identification.lease_id)), fragment);
     });
   }
 }
