@@ -29,6 +29,8 @@ from typing import Any
 from xml.etree import ElementTree
 
 CONFIG_PATH = os.environ.get("BLOCKNAT_HOOK_CONFIG", "/etc/blocknat/libvirt-hook.conf")
+# The driver that runs this hook. `uri_default` in libvirt.conf may select another for virsh.
+LIBVIRT_URI = "qemu:///system"
 METADATA_PATH = "metadata/{urn:blocknat:libvirt:1}nat"
 LABEL_PREFIX = "bn-"
 DEFAULT_NEXT_HOP = "169.254.1.1"
@@ -56,7 +58,7 @@ class CommandError(Exception):
 def run_process(arguments: list[str], input_text: str = "", timeout: float = 60) -> subprocess.CompletedProcess[str]:
     try:
         result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=timeout,
-                                env={**os.environ, "LC_ALL": "C"})
+                                env={**os.environ, "LC_ALL": "C", "LIBVIRT_DEFAULT_URI": LIBVIRT_URI})
     except (subprocess.TimeoutExpired, OSError) as error:
         raise CommandError(str(error)) from error
     if result.returncode != 0:

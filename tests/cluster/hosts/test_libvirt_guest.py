@@ -27,6 +27,7 @@ echo 'libvirt-qemu:x:64055:' >> /etc/group
 echo 'auth_unix_rw = "none"' > /etc/libvirt/libvirtd.conf
 printf '%s\\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'cgroup_controllers = []' \\
   'namespaces = []' 'stdio_handler = "file"' 'dynamic_ownership = 0' > /etc/libvirt/qemu.conf
+echo 'uri_default = "test:///default"' > /etc/libvirt/libvirt.conf  # The hook must not use it.
 echo isolated
 exec libvirtd
 """
@@ -73,7 +74,8 @@ def test_guests_use_their_gateways_and_obey_their_nwfilter(create_cluster, tmp_p
 
     def run_virsh(*arguments, xml=None, check=True):
         assert daemon.poll() is None
-        command = ["nsenter", "--mount", f"--target={daemon.pid}", "virsh", *arguments, *["/dev/stdin"] * bool(xml)]
+        command = ["nsenter", "--mount", f"--target={daemon.pid}", "virsh", "--connect=qemu:///system", *arguments,
+                   *["/dev/stdin"] * bool(xml)]
         return subprocess.run(command, input=xml, text=True, check=check, timeout=60).returncode == 0
 
     wait_until(lambda: run_virsh("version", check=False), timeout=60, description="libvirtd")
