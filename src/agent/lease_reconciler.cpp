@@ -36,15 +36,18 @@ void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPositio
                                    MonotonicTime current_time) {
   const LeaseId lease_id(lease.lease_id());
   const auto [entry, is_new] = leases_.try_emplace(lease_id, HeldLease{lease, revision});
-  if (find_usable_lease(lease_id) == nullptr) {
+  if (entry->second.is_fenced || is_released(lease_id) ||
+      (entry->second.is_withdrawn && lease.state() != proto::Lease::ACTIVE)) {
     return;
   }
   if (is_new && lease.needs_probation()) {
     max_probation_revision_ = revision;
   }
   entry->second.lease.set_state(lease.state());
-  entry->second.is_withdrawn = to_lease_state(lease.state()) == nat::LeaseState::Withdrawn;
-  translator_.add_lease(to_lease_config(entry->second.lease), current_time);
+  nat::LeaseConfig config = to_lease_config(entry->second.lease);
+  config.reverses_withdrawal =
+      std::exchange(entry->second.is_withdrawn, config.state == nat::LeaseState::Withdrawn);
+  translator_.add_lease(config, current_time);
 }
 
 void LeaseReconciler::remove_lease(LeaseId lease_id, MonotonicTime current_time) {
@@ -61,7 +64,8 @@ void LeaseReconciler::remove_all_leases(MonotonicTime current_time) {
 
 void LeaseReconciler::withdraw_lease(LeaseId lease_id, MonotonicTime current_time) {
   if (find_usable_lease(lease_id) != nullptr) {
-    leases_.at(lease_id).is_withdrawn = true;
+    HeldLease& held = leases_.at(lease_id);
+    held.is_withdrawn = held.is_fenced = true;
     translator_.withdraw_lease(lease_id, current_time);
   }
 }
@@ -154,6 +158,7 @@ void LeaseReconciler::export_state(proto::HandoverHost& state) const {
     *exported.mutable_lease() = held.lease;
     if (held.is_withdrawn) {
       exported.mutable_lease()->set_state(proto::Lease::WITHDRAWN);
+      exported.set_is_withdrawal_reversible(!held.is_fenced);
     }
     exported.set_released(released_ids_.contains(lease_id));
   }
@@ -168,6 +173,8 @@ void LeaseReconciler::import_state(const proto::HandoverHost& state, tunnel::Log
       released_ids_.insert(lease_id);
     } else {
       update_lease(exported.lease(), revision, current_time);
+      HeldLease& held = leases_.at(lease_id);
+      held.is_fenced = held.is_withdrawn && !exported.is_withdrawal_reversible();
     }
   }
 }

@@ -12,8 +12,8 @@
 namespace blocknat::agent {
 
 /// Keeps a Translator's leases equal to the committed ones, and guarantees that a lease that was
-/// given up is never used again (S6): it is remembered until the committed state, whose revision
-/// never decreases, no longer lists it.
+/// released or fenced is never used again (S6): it is remembered until the committed state, whose
+/// revision never decreases, no longer lists it.
 class LeaseReconciler {
  public:
   struct HeldLease {
@@ -21,19 +21,22 @@ class LeaseReconciler {
     /// A revision at which the host held the lease.
     tunnel::LogPosition revision;
     bool is_withdrawn = false;
+    /// The withdrawal is not that of the committed state, so no later state reverses it.
+    bool is_fenced = false;
     /// The last heartbeat at which the borders had answered, and none had the lease.
     std::optional<MonotonicTime> unrouted_time;
   };
 
   explicit LeaseReconciler(nat::Translator& translator) : translator_(translator) {}
 
-  /// Applies a lease that is new, or has a new state, at `revision`.
+  /// Applies a lease that is new, or has a new state, at `revision`. A withdrawn lease is usable
+  /// again if its address has returned to the gateway before its release.
   void update_lease(const proto::Lease& lease, tunnel::LogPosition revision,
                     MonotonicTime current_time);
   /// Ends the flows of a lease that is no longer committed, and forgets it.
   void remove_lease(LeaseId lease_id, MonotonicTime current_time);
   void remove_all_leases(MonotonicTime current_time);
-  /// Ends the flows of a lease, which is released when their holds have ended.
+  /// Ends the flows of a lease for good. It is released when their holds have ended.
   void withdraw_lease(LeaseId lease_id, MonotonicTime current_time);
   /// Restarts the probation of each lease that is newer than `border_revision`. A border without
   /// the lease still drops its packets, so their absence does not show that the peers have stopped.

@@ -105,6 +105,8 @@ struct LeaseConfig {
   /// The block gets no UDP or ICMP flow for the longer of `reuse_delay` and `min_probation` (S11).
   bool needs_probation = false;
   Duration min_probation{};
+  /// `state` also applies to a withdrawn lease: the host still has it in the committed state.
+  bool reverses_withdrawal = false;
 };
 
 }  // namespace blocknat::nat

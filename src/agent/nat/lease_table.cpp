@@ -63,7 +63,7 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
   if (Lease* const lease = find_lease(config.id)) {
     if (config.state == LeaseState::Withdrawn) {
       withdraw_lease(*lease);
-    } else if (lease->config.state != LeaseState::Withdrawn) {
+    } else if (lease->config.state != LeaseState::Withdrawn || config.reverses_withdrawal) {
       lease->config.state = config.state;
       for (const Lease::Owner& owner : lease->owners) {
         owner.vm->handle_lease_change();

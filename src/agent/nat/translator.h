@@ -74,9 +74,10 @@ class Translator {
   /// rest, so a guest must not be able to cause it.
   void reset_remaining_connections(VmId vm_id);
 
-  /// Adds a lease, or updates its `state`. Ignores a lease that is withdrawn or not yet taken by
-  /// take_released_leases; after that, the caller must never add it again (S6). Older leases that
-  /// overlap the block are withdrawn.
+  /// Adds a lease, or updates its `state`. Ignores a lease that is withdrawn, except with
+  /// `reverses_withdrawal`, or that is released and not yet taken by take_released_leases; after
+  /// that, the caller must never add it again (S6). Older leases that overlap the block are
+  /// withdrawn.
   void add_lease(const LeaseConfig& config, MonotonicTime current_time);
   /// Ends the lease's flows, with resets to both endpoints. The lease is released when their holds
   /// have ended. For a withdrawn address, and for a lease that is being fenced.
