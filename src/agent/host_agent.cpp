@@ -444,7 +444,7 @@ void HostAgent::maintain_direct_egress(MonotonicTime current_time) {
 }
 
 void HostAgent::probe_addresses(std::uint64_t reply_count, MonotonicTime current_time) {
-  const std::vector<Ipv4Address> addresses = translator_.list_public_addresses();
+  const std::vector<Ipv4Address> addresses = leases_.select_probed_addresses(current_time);
   AddressMonitor::Heartbeat heartbeat{.host_id = probe_.host_id,
                                       .addresses = addresses,
                                       .reuse_delay = Duration::max(),

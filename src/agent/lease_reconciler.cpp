@@ -99,6 +99,22 @@ void LeaseReconciler::record_unrouted_time(tunnel::LogPosition border_revision,
   }
 }
 
+std::vector<Ipv4Address> LeaseReconciler::select_probed_addresses(MonotonicTime current_time) {
+  std::set<Ipv4Address> committed_addresses;
+  for (const auto& [lease_id, held] : leases_) {
+    committed_addresses.emplace(held.lease.address());
+  }
+  std::vector<Ipv4Address> addresses;
+  for (const Ipv4Address address : translator_.list_public_addresses()) {
+    if (committed_addresses.contains(address)) {
+      addresses.push_back(address);
+    } else {
+      translator_.set_address_reachable(address, /*is_reachable=*/true, current_time);
+    }
+  }
+  return addresses;
+}
+
 std::map<Ipv4Address, tunnel::LogPosition> LeaseReconciler::list_routed_revisions(
     tunnel::LogPosition border_revision) const {
   std::map<Ipv4Address, tunnel::LogPosition> revisions;

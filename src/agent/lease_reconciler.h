@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "agent/nat/translator.h"
 #include "protocol/handover.pb.h"
@@ -43,6 +44,10 @@ class LeaseReconciler {
   /// For that reason, it also stops the lease's UDP and ICMP holds. Call it at each heartbeat.
   void restart_unrouted_probations(tunnel::LogPosition border_revision, MonotonicTime current_time);
 
+  /// Returns the addresses of the leases that are committed and that the translator has. Borders
+  /// drop the packets of other leases, so no outage can hide a reply to those: the holds on the
+  /// remaining addresses are set to run without probes. Call it at each heartbeat.
+  std::vector<Ipv4Address> select_probed_addresses(MonotonicTime current_time);
   /// Returns the revision of each address's newest lease that is not newer than `border_revision`.
   std::map<Ipv4Address, tunnel::LogPosition> list_routed_revisions(
       tunnel::LogPosition border_revision) const;
