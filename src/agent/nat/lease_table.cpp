@@ -78,6 +78,7 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
     for (Lease* const other :
          list_overlapping_leases({config.address, config.first_port}, config.port_count)) {
       withdraw_lease(*other);
+      other->successor_id = config.id;
     }
   }
   Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());

@@ -43,6 +43,8 @@ struct Lease {
 
   boost::container::small_vector<Owner, 1> owners;
   LeaseConfig config;
+  /// The host's newest lease of the same block, if that is another one.
+  LeaseId successor_id;
   Duration reuse_delay{};
   /// How long the peers of a revoked holder must be silent, or 0.
   Duration probation{};

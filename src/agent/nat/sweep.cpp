@@ -122,9 +122,26 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
       !flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
     return false;
   }
-  count_record(flow, range);
+  count_record(flow, control.state == FlowState::Held ? transfer_hold(context, range) : range);
   record_expiry(flow.protocol, control);
   return true;
+}
+
+OwnedRange* Sweep::transfer_hold(flow::Context& context, OwnedRange* range) {
+  if (range == nullptr || !range->lease->successor_id.is_valid()) {
+    return range;
+  }
+  const std::uint64_t successor_id = range->lease->successor_id.get_value();
+  OwnedRange* const successor = ports_.find_range(successor_id);
+  // With a probation, the tuple's last flow may have been another VM's (S11).
+  if (successor == nullptr || !successor->lease->is_active() || successor->lease->probation != 0s ||
+      !successor->has_port(context.flow.public_port)) {
+    return range;
+  }
+  // The old range is closed, so no kernel program opens a flow on the record until this store.
+  flow::store_shared(flow::find_record(context, context.slot)->lease_id, successor_id);
+  successor->is_idle = false;
+  return successor;
 }
 
 void Sweep::record_expiry(IpProtocol protocol, flow::Control control) {

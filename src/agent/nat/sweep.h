@@ -64,6 +64,9 @@ class Sweep {
                                           const OwnedRange* range) const;
   bool has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
                    const Settings& settings);
+  /// Moves a Held record from a revoked lease to the VM's new lease of its port, if there is one.
+  /// Returns the range that has the record afterwards.
+  OwnedRange* transfer_hold(flow::Context& context, OwnedRange* range);
   void count_record(const flow::Flow& flow, OwnedRange* range);
   void record_expiry(IpProtocol protocol, flow::Control control);
   void count_live_flow(const flow::Flow& record);
