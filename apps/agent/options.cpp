@@ -62,7 +62,12 @@ CommandLine get_command_line(const CLI::App& app, std::vector<std::string> argum
       continue;
     }
     for (const std::string& value : option->results()) {
-      effective_arguments.push_back(option->get_name() + "=" + value);
+      if (value.empty()) {
+        // CLI11 would take the argument after "--name=" as its value.
+        effective_arguments.insert(effective_arguments.end(), {option->get_name(), value});
+      } else {
+        effective_arguments.push_back(option->get_name() + "=" + value);
+      }
     }
   }
   return {std::move(arguments), std::move(effective_arguments)};

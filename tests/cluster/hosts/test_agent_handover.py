@@ -147,6 +147,18 @@ def test_failed_handover_keeps_flows_and_can_be_repeated(cluster, config_path):
     assert_connected(*connection)
 
 
+def test_failed_handover_returns_to_options_that_are_empty(cluster, config_path):
+    config_path.write_text('link = ""\nflow-log = ""\n')
+    reload_agent(cluster)
+    connection = open_connection(cluster)
+
+    config_path.write_text('link = "192.0.2.1:7420"\n')
+    reload_agent(cluster)
+
+    assert "returning to the previous program" in (cluster.log_directory / "host-0.log").read_text()
+    assert_connected(*connection)
+
+
 def test_reload_is_cancelled_while_the_flow_log_is_stalled(create_cluster, tmp_path):
     log_path = tmp_path / "flows.jsonl"
     os.mkfifo(log_path)  # Like a stalled disk, it blocks its writer until it has a reader.
