@@ -8,6 +8,7 @@
 
 #include "attachment/guest_device.h"
 #include "io/clock.h"
+#include "io/device/interfaces.h"
 #include "io/device/underlay_links.h"
 #include "io/device/virtual_links.h"
 #include "state/resources/vm_interface.h"
@@ -132,7 +133,7 @@ ReconcileResult InterfaceReconciler::reconcile_interfaces() {
         result.updates.push_back(std::move(*update));
       }
       pin_guest_entry(vms_.at(vm_id), *links);
-      if (const Link* link = find_vm_link(*vms_.at(vm_id).vm, *links).value_or(nullptr);
+      if (const Link* link = find_usable_link(*vms_.at(vm_id).vm, *links).value_or(nullptr);
           link != nullptr && !link->is_up) {
         result.down_vm_ids.insert(vm_id);
       }
@@ -233,7 +234,26 @@ bool InterfaceReconciler::keeps_guest(const VmState& state, const Binding& bindi
          (state.device_id == 0 || state.device_id == binding.device_id);
 }
 
+void InterfaceReconciler::update_underlay_links(const LinkTable& links) {
+  underlay_indexes_ = list_underlay_links(underlay_address_, links);
+  underlay_interface_name_ = find_interface(underlay_address_).value_or("");
+}
+
+Result<const Link*> InterfaceReconciler::find_usable_link(const proto::Vm& vm,
+                                                          const LinkTable& links) const {
+  BLOCKNAT_ASSIGN_OR_RETURN(link, find_vm_link(vm, links));
+  // A routed host may also have a route through a guest, whose device is a TAP or a veth.
+  if (link != nullptr && std::ranges::count(underlay_indexes_, link->index) != 0 &&
+      (link->name == underlay_interface_name_ || (link->kind != "tun" && link->kind != "veth"))) {
+    return make_error(
+        "interface {} carries the host's tunnel; declare the host's end of the guest's interface",
+        link->name);
+  }
+  return link;
+}
+
 Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {
+  update_underlay_links(links);
   if (guest_watcher_) {
     guest_watcher_->prune_watches(links);
   }
@@ -241,7 +261,7 @@ Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {
   std::set<unsigned> tagged_indexes;
   for (auto& [vm_id, state] : vms_) {
     const proto::Vm& vm = *state.vm;
-    const Link* link = find_vm_link(vm, links).value_or(nullptr);
+    const Link* link = find_usable_link(vm, links).value_or(nullptr);
     if (link == nullptr) {
       continue;
     }
@@ -266,7 +286,7 @@ Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {
 Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTable& links,
                                                   const HostPolicy& policy) {
   const proto::Vm& vm = *state.vm;
-  BLOCKNAT_ASSIGN_OR_RETURN(link, find_vm_link(vm, links));
+  BLOCKNAT_ASSIGN_OR_RETURN(link, find_usable_link(vm, links));
   if (link == nullptr) {
     return Binding{};
   }
@@ -524,7 +544,7 @@ void InterfaceReconciler::sample_drops(const LinkTable& links, const HostPolicy&
     }
   }
   vm_interface_drops_.sample_interfaces(indexes, links, policy);
-  underlay_drops_.sample_interfaces(list_underlay_links(underlay_address_, links), links, policy);
+  underlay_drops_.sample_interfaces(underlay_indexes_, links, policy);
 }
 
 }  // namespace blocknat::attachment

@@ -118,6 +118,9 @@ class InterfaceReconciler {
   /// Returns whether `binding` leads to the guest that owns the VM's flows.
   bool keeps_guest(const VmState& state, const Binding& binding);
   void add_vm(const VmRequest& request);
+  void update_underlay_links(const LinkTable& links);
+  /// Like find_vm_link, but refuses a link of the underlay, which has the inbound program.
+  Result<const Link*> find_usable_link(const proto::Vm& vm, const LinkTable& links) const;
   /// Tags and watches the guests' devices. Returns the links as they are afterward.
   Result<LinkTable> mark_guest_devices(LinkTable links);
   Result<Binding> plan_binding(VmState& state, const LinkTable& links, const HostPolicy& policy);
@@ -137,6 +140,9 @@ class InterfaceReconciler {
   void sample_drops(const LinkTable& links, const HostPolicy& policy);
 
   Ipv4Address underlay_address_;
+  /// As of the current pass: list_underlay_links, and the interface that has `underlay_address_`.
+  std::vector<unsigned> underlay_indexes_;
+  std::string underlay_interface_name_;
   std::map<VmId, VmState> vms_;
   GuestStore& guests_;
   std::shared_ptr<fastpath::GuestWatcher> guest_watcher_;

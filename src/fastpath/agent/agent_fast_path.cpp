@@ -147,7 +147,10 @@ void AgentFastPath::detach_vm(VmId vm_id) {
                other.second.attachment.interface_index == attachment.interface_index;
       })) {
     maps_.interface_owners.erase_key(&attachment.interface_index);
-    attachments_.detach_program(attachment.interface_index, restore_filter, kDetachDelay);
+    const std::scoped_lock lock(mutex_);
+    if (!underlay_interfaces_.contains(attachment.interface_index)) {
+      attachments_.detach_program(attachment.interface_index, restore_filter, kDetachDelay);
+    }
   }
   vms_.erase(entry);
   new_vm_ids_.erase(vm_id);
@@ -276,7 +279,9 @@ void AgentFastPath::attach_program(const Vm& vm) {
   if (is_disabled_) {
     make_filter_restorer(attachment)();  // The socket may be a predecessor's.
   }
-  if (!programs_ || vm.vm_index == 0) {
+  // An interface has one program, and every VM depends on that of the underlay.
+  const std::scoped_lock lock(mutex_);
+  if (!programs_ || vm.vm_index == 0 || underlay_interfaces_.contains(attachment.interface_index)) {
     return;
   }
   const auto set_filter = make_filter_setter(
