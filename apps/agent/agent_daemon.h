@@ -91,6 +91,9 @@ class AgentDaemon final : private AgentEnvironment {
   void update_device(const proto::Vm& vm) override { devices_.update_device(vm); }
   void detach_device(VmId vm_id) override { devices_.detach_device(vm_id); }
   std::string get_device_error(VmId vm_id) const override { return devices_.get_error(vm_id); }
+  std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const override {
+    return devices_.find_undeclared_request_time(vm_id);
+  }
   bool is_opening_devices() const override { return devices_.is_opening_interfaces(); }
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override {
     devices_.queue_packet(vm_id, packet);

@@ -186,6 +186,13 @@ groups:
         annotations:
           summary: No border is healthy.
 
+      - alert: BlocknatHostWithoutBorder
+        expr: max(blocknat_cluster_condition{condition="HostWithoutBorder"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A host that has VMs reaches no border.
+
       - alert: BlocknatRouterSessionDown
         expr: max(blocknat_cluster_condition{condition="RouterSessionDown"}) == 1
         for: 1m

@@ -27,6 +27,8 @@ AddressMonitor::Actions AddressMonitor::handle_heartbeat(const Heartbeat& heartb
     Address& address = addresses[public_address];
     if (known != addresses_.end() && known->second.token && !is_unverified()) {
       address.unanswered_count = std::min(known->second.unanswered_count + 1, kMaxUnansweredCount);
+      address.dropped_probe_count =
+          std::min(known->second.dropped_probe_count + 1, kMinDroppedProbeCount);
     }
     address.has_verdict = known != addresses_.end() && known->second.has_verdict;
     if (is_unverified() ? address.has_verdict : address.unanswered_count == kMaxUnansweredCount) {
@@ -72,6 +74,16 @@ std::size_t AddressMonitor::count_unreachable_addresses() const {
   return std::ranges::count_if(addresses_, [](const auto& entry) {
     return entry.second.unanswered_count == kMaxUnansweredCount;
   });
+}
+
+std::vector<Ipv4Address> AddressMonitor::list_dropped_addresses() const {
+  std::vector<Ipv4Address> dropped_addresses;
+  for (const auto& [public_address, address] : addresses_) {
+    if (has_answer_ && address.dropped_probe_count == kMinDroppedProbeCount) {
+      dropped_addresses.push_back(public_address);
+    }
+  }
+  return dropped_addresses;
 }
 
 }  // namespace blocknat::agent

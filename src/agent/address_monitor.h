@@ -17,6 +17,8 @@ class AddressMonitor {
   static constexpr Duration kMaxProbeInterval = 5s;
   /// An address is unreachable after this many probes in a row have had no answer.
   static constexpr int kMaxUnansweredCount = 2;
+  /// An address counts as dropped after this many, which a short stall does not cause.
+  static constexpr int kMinDroppedProbeCount = 10;
   /// After this many heartbeats with replies and without any answer, the router evidently drops the
   /// probes alone.
   static constexpr int kMaxContradictionCount = 5;
@@ -56,6 +58,8 @@ class AddressMonitor {
   /// Returns each address, with false if it is unreachable.
   std::map<Ipv4Address, bool> get_reachability() const;
   std::size_t count_unreachable_addresses() const;
+  /// Returns none unless has_answer, because the router may drop the probes alone.
+  std::vector<Ipv4Address> list_dropped_addresses() const;
   /// Returns true if replies arrive although no probe ever has. Idle timeouts then continue, but
   /// nothing would show an outage, so no UDP or ICMP hold may advance.
   bool is_filtered() const { return can_probe_ && has_contradictions(); }
@@ -67,6 +71,8 @@ class AddressMonitor {
     /// Of the last probe, until it is answered.
     std::optional<std::uint64_t> token;
     int unanswered_count = 0;
+    /// The same count, up to kMinDroppedProbeCount.
+    int dropped_probe_count = 0;
     /// From its first verdict on, the Translator's holds advance only with further ones.
     bool has_verdict = false;
   };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -64,6 +65,10 @@ class AgentEnvironment {
   virtual void detach_device(VmId /*vm_id*/) {}
   /// Returns why the VM's interface carries no packets, or an empty string.
   virtual std::string get_device_error(VmId /*vm_id*/) const { return {}; }
+  /// Returns when the guest last asked for its next hop from an address that is not declared.
+  virtual std::optional<MonotonicTime> find_undeclared_request_time(VmId /*vm_id*/) const {
+    return std::nullopt;
+  }
   /// Returns true until the interface of each attached VM has been opened or found unusable.
   virtual bool is_opening_devices() const { return false; }
   /// Copies `packet`. It must leave no later than the next flush_devices.

@@ -164,6 +164,9 @@ proto::DiagnosticsResponse answer_query(const HostAgent& host,
   response.set_affected_flows(count_affected_flows(host, request));
   response.set_supports_idle_flow_filters(true);
   response.set_reachable_borders(host.get_services().borders.count_forwarding_borders());
+  for (const Ipv4Address address : host.get_addresses().list_dropped_addresses()) {
+    response.add_dropped_addresses(address.get_value());
+  }
   *response.mutable_reload() = host.get_services().environment.request_reload(request.reload_id());
   return response;
 }

@@ -10,8 +10,9 @@ void RefusalTimes::sample_counters(const nat::Translator& translator, MonotonicT
   }
   std::map<VmId, Sample> samples;
   for (const nat::VmStatus& vm : translator.list_vms()) {
-    if (vm.refusals.get_total() != 0) {
-      samples[vm.config.id] = {vm.refusals, find_times(vm)};
+    if (vm.refusals.get_total() != 0 || vm.spoofed_packets != 0) {
+      samples[vm.config.id] = {vm.refusals, find_times(vm), vm.spoofed_packets,
+                               find_spoofed_time(vm, current_time)};
     }
   }
   samples_ = std::move(samples);
@@ -31,6 +32,16 @@ RefusalTimes::TimesByReason RefusalTimes::find_times(const nat::VmStatus& vm) co
     }
   }
   return sample.times;
+}
+
+std::optional<MonotonicTime> RefusalTimes::find_spoofed_time(const nat::VmStatus& vm,
+                                                             MonotonicTime current_time) const {
+  const auto entry = samples_.find(vm.config.id);
+  const bool has_sample = entry != samples_.end();
+  if (sample_time_ && vm.spoofed_packets > (has_sample ? entry->second.spoofed_packets : 0)) {
+    return current_time;
+  }
+  return has_sample ? entry->second.spoofed_time : std::nullopt;
 }
 
 }  // namespace blocknat::agent

@@ -24,15 +24,20 @@ class RefusalTimes {
   void sample_counters(const nat::Translator& translator, MonotonicTime current_time);
   /// Omits the reasons whose counters only an earlier agent has increased, apart from its last one.
   TimesByReason find_times(const nat::VmStatus& vm) const;
+  /// Returns when `vm.spoofed_packets` was last seen to have grown, if this agent has seen that.
+  std::optional<MonotonicTime> find_spoofed_time(const nat::VmStatus& vm,
+                                                 MonotonicTime current_time) const;
 
  private:
   struct Sample {
     nat::ReasonCounters<nat::RefusalReason> counts;
     TimesByReason times;
+    std::uint64_t spoofed_packets = 0;
+    std::optional<MonotonicTime> spoofed_time;
   };
 
   std::optional<MonotonicTime> sample_time_;
-  /// Only of the VMs that have a refusal.
+  /// Only of the VMs that have a refusal or a spoofed packet.
   std::map<VmId, Sample> samples_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "agent/host_agent.h"
 #include "protocol/statistics.h"
@@ -14,6 +15,8 @@ constexpr std::size_t kFieldOverhead = 4;
 constexpr std::size_t kMaxRemovedVmCount = 2048;
 /// Covers the loss of one keepalive or its reply.
 constexpr Duration kMaxBorderReplyAge = 3s;
+/// Summaries are 5 s apart. A count, unlike an age, does not grow while the agent is paused.
+constexpr int kMinBorderlessCount = 3;
 
 proto::VmUsage to_vm_usage(const nat::VmStatus& vm, MonotonicTime current_time) {
   proto::VmUsage usage;
@@ -76,6 +79,12 @@ std::vector<proto::VmUsage> list_vm_usage(const HostAgent& host, MonotonicTime c
             to_milliseconds(std::max(vm.last_refusal_time - time, Duration{}));
       }
     }
+    if (const std::optional<MonotonicTime> time =
+            std::max(host.get_refusal_times().find_spoofed_time(vm, current_time),
+                     host.get_services().environment.find_undeclared_request_time(vm.config.id))) {
+      usages.back().set_last_spoofed_age_ms(
+          to_milliseconds(std::max(current_time - *time, Duration{})));
+    }
     usages.back().set_attachment_error(
         host.get_services().environment.get_device_error(vm.config.id));
   }
@@ -124,7 +133,19 @@ proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, Monotonic
   host_usage.set_is_complete(encoded_size <= kMaxStatisticsBytes);
   host_usage.set_reaches_forwarding_border(
       reaches_forwarding_border(host.get_services().borders, current_time));
+  update_borderless_count(host.get_services().borders);
+  host_usage.set_lacks_border(borderless_count_ == kMinBorderlessCount);
   return host_usage;
+}
+
+void UsageReporter::update_borderless_count(const BorderMonitor& borders) {
+  if (std::exchange(last_reply_time_, borders.get_last_reply_time()) !=
+      borders.get_last_reply_time()) {
+    borderless_count_ = 0;
+  }
+  borderless_count_ = borders.count_forwarding_borders() == 0
+                          ? std::min(borderless_count_ + 1, kMinBorderlessCount)
+                          : 0;
 }
 
 }  // namespace blocknat::agent

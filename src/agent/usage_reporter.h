@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "agent/nat/status.h"
@@ -9,6 +10,7 @@
 
 namespace blocknat::agent {
 
+class BorderMonitor;
 class HostAgent;
 
 /// Returns the VMs that could not be attached, then the others by refusals and by ports in use.
@@ -33,7 +35,13 @@ class UsageReporter {
     MonotonicTime expiry_time;
   };
 
+  void update_borderless_count(const BorderMonitor& borders);
+
   std::map<VmId, RemovedVm> removed_vms_;
+  /// The consecutive summaries without a forwarding border, and without a reply between them.
+  int borderless_count_ = 0;
+  /// BorderMonitor::get_last_reply_time as of the last summary.
+  std::optional<MonotonicTime> last_reply_time_;
 };
 
 }  // namespace blocknat::agent

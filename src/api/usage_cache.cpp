@@ -43,6 +43,10 @@ bool has_recent_refusal(const proto::VmUsage& usage, const std::string& reason) 
              : reason == usage.last_refusal_reason() && has_recent_refusal(usage);
 }
 
+bool has_recent_spoofing(const proto::VmUsage& usage) {
+  return usage.has_last_spoofed_age_ms() && usage.last_spoofed_age_ms() < kRecentRefusalMs;
+}
+
 std::uint64_t count_refusals(const proto::VmUsage& usage) {
   std::uint64_t total = 0;
   for (const auto& [reason, count] : usage.refusals()) {

@@ -13,6 +13,9 @@ namespace blocknat::api {
 bool has_recent_refusal(const proto::VmUsage& usage);
 bool has_recent_refusal(const proto::VmUsage& usage, const std::string& reason);
 
+/// Returns whether the guest has used an undeclared source address within the last minute.
+bool has_recent_spoofing(const proto::VmUsage& usage);
+
 std::uint64_t count_refusals(const proto::VmUsage& usage);
 
 /// Orders VMs by their refusals, with those that have a recent one above all others.

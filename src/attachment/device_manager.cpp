@@ -259,6 +259,13 @@ std::size_t DeviceManager::discard_queued() {
   return count;
 }
 
+std::optional<MonotonicTime> DeviceManager::find_undeclared_request_time(VmId vm_id) const {
+  const auto entry = devices_.find(vm_id);
+  return entry != devices_.end() && entry->second->port
+             ? entry->second->port->get_undeclared_request_time()
+             : std::nullopt;
+}
+
 std::string DeviceManager::get_error(VmId vm_id) const {
   const auto entry = devices_.find(vm_id);
   if (entry == devices_.end()) {

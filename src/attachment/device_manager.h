@@ -94,6 +94,7 @@ class DeviceManager {
   std::size_t discard_queued();
   /// Returns why the VM's interface carries no packets, or an empty string.
   std::string get_error(VmId vm_id) const;
+  std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const;
   AttachmentCounters get_counters() const;
   std::size_t count_devices(PacketPath path) const;
 

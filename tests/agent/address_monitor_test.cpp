@@ -54,6 +54,25 @@ TEST_F(AddressMonitorTest, FindsTheOneAddressThatTheRouterDrops) {
   EXPECT_EQ(monitor_.count_unreachable_addresses(), 0U);
 }
 
+TEST_F(AddressMonitorTest, ListsAnAddressAsDroppedFromTheTenthLostProbeUntilAnAnswer) {
+  run_heartbeats(50);
+  routed_addresses_.erase(kAddresses[1]);
+  run_heartbeats(AddressMonitor::kMinDroppedProbeCount);
+  EXPECT_THAT(monitor_.list_dropped_addresses(), IsEmpty());
+  run_heartbeats(1);
+  EXPECT_THAT(monitor_.list_dropped_addresses(), ElementsAre(kAddresses[1]));
+
+  routed_addresses_.insert(kAddresses[1]);
+  run_heartbeats(1);
+  EXPECT_THAT(monitor_.list_dropped_addresses(), IsEmpty());
+}
+
+TEST_F(AddressMonitorTest, ListsNoAddressAsDroppedIfTheRouterHasNeverReturnedAProbe) {
+  routed_addresses_.clear();
+  run_heartbeats(50);
+  EXPECT_THAT(monitor_.list_dropped_addresses(), IsEmpty());
+}
+
 TEST_F(AddressMonitorTest, AcceptsOnlyTheLastTokenOfAnAddressAndOnlyOnce) {
   routed_addresses_.clear();
   const std::vector<tunnel::AddressProbe> old_probes = run_heartbeats(1).probes;

@@ -44,6 +44,20 @@ TEST_F(UsageReportTest, HostWithoutTrafficSaysSo) {
   EXPECT_EQ(usage.vms_size(), 0);
 }
 
+TEST_F(UsageReportTest, IdleHostLacksABorderOnlyWhileAllStaySilent) {
+  start_with_lease();
+  advance_time(60s);
+  EXPECT_FALSE(wait_for_usage().lacks_border());
+
+  const auto replies = std::exchange(border_replies, {});
+  EXPECT_FALSE(wait_for_usage().lacks_border());
+  advance_time(30s);
+  EXPECT_TRUE(wait_for_usage().lacks_border());
+
+  border_replies = replies;
+  EXPECT_FALSE(wait_for_usage().lacks_border());
+}
+
 TEST_F(UsageReportTest, ListsEveryVmOfACrowdedHost) {
   constexpr int kVmCount = 600;
   declare_vms(kVmCount);

@@ -40,5 +40,21 @@ TEST_F(RefusalTimesTest, DatesAReasonThatAnotherOneHasFollowed) {
   EXPECT_LT(get_interval(), 10s);
 }
 
+TEST_F(RefusalTimesTest, DatesTheLastPacketFromAnUndeclaredAddress) {
+  start_with_lease();
+  advance_time(10s);
+  const auto get_usage = [this] { return list_vm_usage(get_host(), current_time).at(0); };
+  EXPECT_FALSE(get_usage().has_last_spoofed_age_ms());
+  for (int round = 0; round < 2; ++round) {
+    std::array<std::uint8_t, 100> buffer{};
+    const std::array packets = {build_udp_packet(buffer, {{10, 0, 0, 99}, 4000}, kServer, {})};
+    core->handle_device_packets(kVmId, packets, current_time);
+    ASSERT_TRUE(get_usage().has_last_spoofed_age_ms());
+    EXPECT_EQ(get_usage().last_spoofed_age_ms(), 0U);
+    advance_time(70s);
+    EXPECT_GE(get_usage().last_spoofed_age_ms(), 60'000U);
+  }
+}
+
 }  // namespace
 }  // namespace blocknat::agent

@@ -41,6 +41,30 @@ TEST(DiagnosisTest, RecommendsAnAddressForProbationOnlyIfItsBlocksWouldNeedNone)
   EXPECT_THAT(diagnose_vm(input), testing::ElementsAre(testing::Not(recommends_address)));
 }
 
+TEST(DiagnosisTest, NamesADroppedAddressOfItsOwnGatewayUnlessAnotherFindingExplainsIt) {
+  const auto is_named = testing::Contains(Field(&Finding::code, "address_unreachable"));
+  const Ipv4Address address(203, 0, 113, 1);
+  DiagnosisInput input = make_refused_vm({.total_blocks = 1008, .free_blocks = 1008});
+  input.agent_response->add_dropped_addresses(address.get_value());
+  EXPECT_THAT(diagnose_vm(input), testing::Not(is_named));
+
+  input.gateway.add_addresses(address.get_value());
+  EXPECT_THAT(diagnose_vm(input), is_named);
+
+  input.unannounced_addresses = {to_string(address)};
+  EXPECT_THAT(diagnose_vm(input), testing::Not(is_named));
+}
+
+TEST(DiagnosisTest, WrongSourceAddressIsAnErrorForAMinute) {
+  DiagnosisInput input = make_refused_vm({.total_blocks = 1008, .free_blocks = 1008});
+  input.usage.clear_refusals();
+  input.usage.set_created_flows(1);
+  input.usage.set_last_spoofed_age_ms(59'000);
+  EXPECT_THAT(diagnose_vm(input), testing::ElementsAre(Field(&Finding::is_active, true)));
+  input.usage.set_last_spoofed_age_ms(61'000);
+  EXPECT_THAT(diagnose_vm(input), testing::ElementsAre(Field(&Finding::is_active, false)));
+}
+
 TEST(DiagnosisTest, DoesNotPresentTheCurrentLimitAsTheOneThatWasReached) {
   DiagnosisInput input = make_refused_vm({}, "vm_port_limit");
   input.usage.set_last_refusal_reason("vm_port_limit");

@@ -50,6 +50,25 @@ TEST_F(BorderOutageTest, SilentBordersAreNoOutageWhileAConnectedHostReachesOne) 
   EXPECT_TRUE(reports_outage(0));
 }
 
+TEST_F(BorderOutageTest, HostIsNamedOnlyWhileItReportsThatItLacksAForwardingBorder) {
+  const auto has_alert_after = [&](bool lacks_border) {
+    proto::HostUsage usage;
+    usage.set_is_complete(true);
+    usage.set_lacks_border(lacks_border);
+    agents[0].report.set_statistics(usage.SerializeAsString());
+    run_for(5s);
+    const auto alerts =
+        list_service_alerts(get_controller(0), summarize_borders(get_controller(0)));
+    return std::ranges::count(alerts, "HostWithoutBorder", &ServiceAlert::name) != 0;
+  };
+  // The first report is also that of an agent that lacks the field.
+  EXPECT_FALSE(has_alert_after(false));
+  EXPECT_TRUE(has_alert_after(true));
+  EXPECT_FALSE(has_alert_after(false));
+  set_borders_connected(false);
+  EXPECT_FALSE(has_alert_after(true));
+}
+
 TEST_F(BorderOutageTest, ResumedControllersGiveTheBordersTimeToReconnect) {
   for (const bool is_paused : {true, false}) {
     for (std::size_t index = 0; index < 3; ++index) {

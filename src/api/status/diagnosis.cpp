@@ -211,6 +211,29 @@ void check_routing(const DiagnosisInput& input, Findings& findings) {
   }
 }
 
+void check_address_probes(const DiagnosisInput& input, Findings& findings) {
+  // Probes are lost in these cases too, which have their own findings.
+  if (!input.agent_response || input.agent_response->reachable_borders() == 0 ||
+      input.border_outage) {
+    return;
+  }
+  std::vector<std::string> addresses;
+  for (const std::uint32_t address : input.agent_response->dropped_addresses()) {
+    std::string text = to_string(Ipv4Address(address));
+    if (std::ranges::count(input.gateway.addresses(), address) != 0 &&
+        std::ranges::count(input.unannounced_addresses, text) == 0) {
+      addresses.push_back(std::move(text));
+    }
+  }
+  if (!addresses.empty()) {
+    findings.push_back({true, "address_unreachable",
+                        fmt::format("The router has stopped returning the probes of {}, so "
+                                    "connections from there probably get no reply.",
+                                    summarize_items(addresses, ", ")),
+                        "Follow the runbook entry for BlocknatAddressProbesFail."});
+  }
+}
+
 void check_pool(const DiagnosisInput& input, Findings& findings) {
   const std::string& gateway = input.gateway.name();
   const std::string add_address = fmt::format("Add an address to gateway {}.", gateway);
@@ -266,12 +289,15 @@ void check_drops(const DiagnosisInput& input, Findings& findings) {
                      "on gateway {}.",
                      input.gateway.name())});
   }
-  if (input.usage.spoofed_packets() != 0) {
+  const std::uint64_t spoofed_count = input.usage.spoofed_packets();
+  if (spoofed_count != 0 || input.usage.has_last_spoofed_age_ms()) {
     findings.push_back(
-        {input.usage.created_flows() == 0, "wrong_source_address",
+        {input.usage.created_flows() == 0 || has_recent_spoofing(input.usage),
+         "wrong_source_address",
          fmt::format(
-             "{} packet(s) were dropped because their source was not the declared address {}.",
-             input.usage.spoofed_packets(), to_string(Ipv4Address(input.vm.address()))),
+             "{} were dropped because their source was not the declared address {}.",
+             spoofed_count != 0 ? fmt::format("{} packet(s)", spoofed_count) : "ARP requests",
+             to_string(Ipv4Address(input.vm.address()))),
          "Make the VM's `address` and the address inside the guest agree, or declare the guest's "
          "other addresses in `additional_prefixes`."});
   }
@@ -290,7 +316,7 @@ std::string describe_last_refusal(const DiagnosisInput& input) {
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {
   Findings findings;
   for (const auto run_check : {check_control_plane, check_host, check_suspension, check_routing,
-                               check_pool, check_refusals, check_drops}) {
+                               check_address_probes, check_pool, check_refusals, check_drops}) {
     run_check(input, findings);
   }
   std::ranges::sort(findings, {}, [](const Finding& finding) {

@@ -52,6 +52,35 @@ void add_gateway_alerts(controller::ControlPlane& control_plane,
   }
 }
 
+void add_host_alerts(controller::ControlPlane& control_plane,
+                     std::span<const BorderSummary> borders, Alerts& alerts) {
+  // Without a border that is known to forward, the fault is not the hosts'.
+  if (std::ranges::all_of(borders, [](const BorderSummary& border) {
+        return find_forwarding_obstacle(border).has_value();
+      })) {
+    return;
+  }
+  const ResourceSet& resources = control_plane.get_state().get_resources();
+  std::vector<std::string> names;
+  for (const proto::Host& host : resources.get_hosts()) {
+    if (resources.get_host_vm_uids(host.uid()).empty()) {
+      continue;
+    }
+    const controller::HostStatus status = control_plane.get_host_status(HostId(host.uid()));
+    proto::HostConnectivity connectivity;
+    if (status.is_connected && connectivity.ParseFromString(status.statistics) &&
+        connectivity.lacks_border()) {
+      names.push_back(host.name());
+    }
+  }
+  if (!names.empty()) {
+    alerts.push_back({.name = "HostWithoutBorder",
+                      .message = "tenants cannot connect from hosts that reach no border: " +
+                                 summarize_items(names, ", "),
+                      .is_outage = true});
+  }
+}
+
 void add_border_alerts(std::span<const BorderSummary> borders, bool has_hosts, Alerts& alerts) {
   std::map<std::string, std::vector<std::string>> problems;
   for (const BorderSummary& border : borders) {
@@ -85,6 +114,7 @@ std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_
                       .is_outage = true});
   }
   add_gateway_alerts(control_plane, borders, alerts);
+  add_host_alerts(control_plane, borders, alerts);
   add_border_alerts(borders, !resources.get_hosts().empty(), alerts);
   return alerts;
 }

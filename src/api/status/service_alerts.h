@@ -7,9 +7,9 @@
 /// Conditions of the data path, which the control plane's own alerts do not cover.
 namespace blocknat::api {
 
-inline constexpr const char* kServiceAlertNames[] = {"NoHealthyBorder",     "NoUsableBlock",
-                                                     "AddressNotAnnounced", "RouterSessionDown",
-                                                     "BorderDegraded",      "SlowFailureDetection"};
+inline constexpr const char* kServiceAlertNames[] = {
+    "NoHealthyBorder", "NoUsableBlock",        "AddressNotAnnounced", "RouterSessionDown",
+    "BorderDegraded",  "SlowFailureDetection", "HostWithoutBorder"};
 
 struct ServiceAlert {
   /// One of kServiceAlertNames.

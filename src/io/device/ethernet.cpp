@@ -85,6 +85,20 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(std::span<const std:
   return reply;
 }
 
+bool EthernetGateway::is_undeclared_request(std::span<const std::uint8_t> frame) const {
+  if (frame.size() < sizeof(ArpFrame)) {
+    return false;
+  }
+  const auto& request = view_header<ArpFrame>(frame.data());
+  // The sender is 0 in the probes of address conflict detection (RFC 5227).
+  const std::uint32_t sender = request.sender_address.get();
+  return request.ethernet.type.get() == kEtherTypeArp && request.kind.get() == ArpFrame::kRequest &&
+         request.target_address.get() == next_hop_.get_value() &&
+         is_unicast(request.sender_mac_address) &&
+         request.sender_mac_address == outgoing_header_.destination && sender != 0 &&
+         sender != vm_address_.get_value() && !is_in_prefix(sender);
+}
+
 ArpFrame EthernetGateway::make_guest_query() const {
   ArpFrame query{.ethernet = {.source = outgoing_header_.source},
                  .sender_mac_address = outgoing_header_.source};

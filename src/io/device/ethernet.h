@@ -69,6 +69,9 @@ class EthernetGateway {
   /// Returns the reply if `frame` is the VM's ARP request for the next hop. Learns the VM's MAC
   /// address from any ARP message with the VM's address, unless it is known.
   std::optional<ArpFrame> answer_arp_request(std::span<const std::uint8_t> frame);
+  /// Returns whether `frame` is the known guest's ARP request for the next hop from an address that
+  /// is not declared. It gets no reply, so the guest sends no packet that could be counted.
+  bool is_undeclared_request(std::span<const std::uint8_t> frame) const;
   /// Returns the next hop's ARP request for the VM's address.
   ArpFrame make_guest_query() const;
   /// Returns the next hop's gratuitous ARP request for the station with `mac_address` alone. Other

@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "io/clock.h"
 #include "io/socket.h"
 
 namespace blocknat {
@@ -72,6 +73,8 @@ bool EthernetPort::accept_frame(std::span<const std::uint8_t> frame) {
 void EthernetPort::answer_arp_request(int descriptor, std::span<const std::uint8_t> frame) {
   if (const std::optional<ArpFrame> reply = gateway_.answer_arp_request(frame)) {
     send_arp_frame(descriptor, *reply);
+  } else if (gateway_.is_undeclared_request(frame)) {
+    undeclared_request_time_ = get_monotonic_time();
   }
 }
 

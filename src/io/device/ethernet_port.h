@@ -21,6 +21,10 @@ class EthernetPort final : public DevicePort {
   void send_announcement(const MacAddress& mac_address);
 
   EthernetGateway& get_gateway() { return gateway_; }
+  /// Returns when a frame last matched EthernetGateway::is_undeclared_request.
+  std::optional<MonotonicTime> get_undeclared_request_time() const {
+    return undeclared_request_time_;
+  }
   /// Returns the number of frames that did not fit the receive queue of a packet socket.
   std::uint64_t query_overflow_count() const;
 
@@ -31,6 +35,7 @@ class EthernetPort final : public DevicePort {
 
   FileDescriptor arp_descriptor_;
   EthernetGateway gateway_;
+  std::optional<MonotonicTime> undeclared_request_time_;
 };
 
 }  // namespace blocknat

@@ -46,6 +46,27 @@ class EthernetGatewayTest : public testing::Test {
   EthernetGateway gateway{kVmAddress, kNextHop};
 };
 
+TEST_F(EthernetGatewayTest, OnlyTheKnownGuestsRequestForTheNextHopCanBeUndeclared) {
+  const auto is_undeclared = [&](MacAddress mac_address, Ipv4Address sender, Ipv4Address target) {
+    ArpFrame request{.ethernet = {kBroadcastMac, mac_address}, .sender_mac_address = mac_address};
+    request.ethernet.type.set(kEtherTypeArp);
+    request.kind.set(ArpFrame::kRequest);
+    request.sender_address.set(sender.get_value());
+    request.target_address.set(target.get_value());
+    return gateway.is_undeclared_request(
+        {reinterpret_cast<const std::uint8_t*>(&request), sizeof request});
+  };
+  const Ipv4Address other_address(10, 0, 0, 99);
+  gateway.set_vm_mac_address(kVmMac);
+  EXPECT_TRUE(is_undeclared(kVmMac, other_address, kNextHop));
+  EXPECT_FALSE(is_undeclared(kVmMac, kVmAddress, kNextHop));
+  EXPECT_FALSE(is_undeclared(kVmMac, Ipv4Address(), kNextHop));
+  EXPECT_FALSE(is_undeclared(kVmMac, other_address, kVmAddress));
+  EXPECT_FALSE(is_undeclared(kNeighborMac, other_address, kNextHop));
+  gateway.set_prefixes({{other_address, 32}});
+  EXPECT_FALSE(is_undeclared(kVmMac, other_address, kNextHop));
+}
+
 TEST_F(EthernetGatewayTest, AnswersOnlyItsVmAndOnlyForTheNextHop) {
   const auto reply = send_arp_request(kVmAddress, kNextHop);
   ASSERT_TRUE(reply);
