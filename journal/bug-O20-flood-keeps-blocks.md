@@ -19,6 +19,7 @@ the whole address's holds. The agent's own socket never overflowed, and its limi
 **Second fix.** If all of a border's recent drops for an address are UDP packets to one aligned range of 1,024 ports, its answer names the range. The agent then counts
 that probe as returned, and delays the holds and probations of the range's blocks by the time since the last such answer, up to a whole hold. Shed TCP packets mark nothing.
 The old flag stays set, so an earlier agent still delays the whole address. The frame had no room for a finer range.
+That misdelivered streams, so [N222](bug-N222-shed-peer-beside-flood.md) narrowed it.
 
 **Cost.** A flood keeps up to 16 blocks of 64 ports. Drops in two ranges within a second, of ICMP or of fragments still delay the whole address, and an overflow of the
 border's queue all addresses. The border parses each shed packet once more.

@@ -185,17 +185,22 @@ TEST_F(ForwarderTest, AddressProbeNamesThePortsOfDropsOnlyIfOneRangeHasThemAll) 
   };
   const Report all_ports(true, std::nullopt);
 
-  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), Report(false, std::nullopt));
+  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), Report(true, 2048));
   EXPECT_EQ(report_drop(IpProtocol::Udp, 2048), Report(true, 2048));
   EXPECT_EQ(report_drop(IpProtocol::Udp, 3071), Report(true, 2048));
   EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
   EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
+  time_ += RecentDrops::kRangeReportDelay;
+  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
   time_ += RecentDrops::kLifetime;
   EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), Report(true, 64512));
   EXPECT_EQ(report_drop(IpProtocol::Udp, 65535, /*is_fragment=*/true), all_ports);
-  time_ += RecentDrops::kLifetime;
+  time_ += RecentDrops::kLifetime + RecentDrops::kRangeReportDelay;
   EXPECT_EQ(report_drop(IpProtocol::Udp, 1), Report(true, 0));
   EXPECT_EQ(report_drop(IpProtocol::Icmp, 1), all_ports);
+  time_ += RecentDrops::kLifetime + RecentDrops::kRangeReportDelay;
+  EXPECT_EQ(report_drop(IpProtocol::Tcp, 1), Report(true, 0));
+  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), all_ports);
 }
 
 TEST_F(ForwarderTest, AddressProbeReturnsThroughTheRelayOfItsHost) {

@@ -16,6 +16,11 @@ namespace blocknat::border {
 class RecentDrops {
  public:
   static constexpr Duration kLifetime = 1s;
+  /// The default UDP hold. Probes miss the sporadic drops of other ports' packets during a flood,
+  /// so for this long after one, the flood's drops are reported for the whole address.
+  static constexpr Duration kRangeReportDelay = 180s;
+
+  RecentDrops() { std::ranges::fill(address_end_times_, MonotonicTime::min()); }
 
   /// For packets whose destinations are unknown.
   void record_drop(MonotonicTime current_time) { end_time_ = current_time + kLifetime; }
@@ -23,18 +28,18 @@ class RecentDrops {
     address_end_times_[get_index(address)].store(current_time + kLifetime,
                                                  std::memory_order_relaxed);
   }
-  /// For a packet that was read. Only a UDP packet names the ports that it concerns, and a TCP
-  /// packet extends no UDP or ICMP hold.
+  /// For a packet that was read. Only a whole UDP or TCP packet names the ports that it concerns.
   void record_drop(const ParsedPacket& packet, MonotonicTime current_time) {
     const auto [address, port] = packet.destination;
-    if (packet.protocol == IpProtocol::Udp && !packet.is_fragment) {
+    if ((packet.protocol == IpProtocol::Udp || packet.protocol == IpProtocol::Tcp) &&
+        !packet.is_fragment) {
       const RangeDrop drop{to_milliseconds((current_time + kLifetime).time_since_epoch()),
                            port / kRangeSize};
       const RangeDrop previous = range_drops_[get_index(address)].exchange(drop);
       if (previous.range_index != drop.range_index && previous.is_recent(current_time)) {
         record_drop(address, current_time);
       }
-    } else if (packet.protocol != IpProtocol::Tcp) {
+    } else {
       record_drop(address, current_time);
     }
   }
@@ -44,11 +49,13 @@ class RecentDrops {
   void fill_answer(tunnel::AddressProbe& probe, MonotonicTime current_time) const {
     const std::size_t index = get_index(probe.public_address);
     const RangeDrop drop = range_drops_[index].load();
-    probe.has_recent_drops =
-        current_time < std::max(end_time_.load(), address_end_times_[index].load());
+    const MonotonicTime address_end_time = address_end_times_[index].load();
+    probe.has_recent_drops = current_time < std::max(end_time_.load(), address_end_time);
     if (!probe.has_recent_drops && drop.is_recent(current_time)) {
       probe.has_recent_drops = true;
-      probe.first_dropped_port = static_cast<std::uint16_t>(drop.range_index * kRangeSize);
+      if (current_time >= address_end_time + kRangeReportDelay) {
+        probe.first_dropped_port = static_cast<std::uint16_t>(drop.range_index * kRangeSize);
+      }
     }
   }
 
@@ -70,7 +77,7 @@ class RecentDrops {
 
   std::atomic<MonotonicTime> end_time_;
   std::array<std::atomic<MonotonicTime>, kSlotCount> address_end_times_;
-  /// The last drop of a UDP packet. One in another range sets the address's end time instead.
+  /// The last drop with a port. One in another range also sets the address's end time.
   std::array<std::atomic<RangeDrop>, kSlotCount> range_drops_;
 };
 

@@ -23,6 +23,8 @@ def test_flood_to_one_port_keeps_no_distant_block_leased(create_cluster, tmp_pat
     # An overflow loses unknown packets, which rightly delays every hold.
     cluster.run_in("border-0", "ip", "link", "set", "nat0", "txqueuelen", "32767")
     lease = list_leases(cluster, "shop")[0]
+    # ICMP errors from a closed port would be shed too, which also delays every hold of the address.
+    server = open_udp_socket(cluster, "internet", SERVER_ADDRESS)
     flooder = open_udp_socket(cluster, "internet", SERVER_ADDRESS)
     flooder.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 8)
 
@@ -36,7 +38,7 @@ def test_flood_to_one_port_keeps_no_distant_block_leased(create_cluster, tmp_pat
                    "packets that the border sheds")
 
         def open_flows():
-            send_from_ports(cluster, "bursty", range(2000, 2000 + FLOW_COUNT), (SERVER_ADDRESS, 9))
+            send_from_ports(cluster, "bursty", range(2000, 2000 + FLOW_COUNT), server.getsockname())
             return count_leased_ports(cluster, "shop") >= FLOW_COUNT
 
         wait_until(open_flows, 60, f"{FLOW_COUNT} leased ports")
