@@ -257,6 +257,51 @@ TEST_F(VmLeaseTest, MoreVmsThanBlocksGetOneSliceEachAlsoAfterAReboot) {
   }
 }
 
+class FullWholeBlockPoolTest : public VmLeaseTest {
+ protected:
+  FullWholeBlockPoolTest() {
+    use_small_pool();
+    add_vms(62);
+    request_blocks();
+  }
+
+  std::uint32_t get_floor_in_force() {
+    return get_leader().get_pool_status(GatewayId(get_vms()[0].gateway_uid())).floor_ports_per_vm;
+  }
+};
+
+TEST_F(FullWholeBlockPoolTest, FloorInForceIsZeroUntilABlockIsExchangedForSlices) {
+  add_vms(1);
+  request_blocks();
+  EXPECT_EQ(get_floor_in_force(), 0);
+  follow_recalls();
+  EXPECT_EQ(get_floor_in_force(), 256);
+  for (int vm_index = 0; vm_index < 64; ++vm_index) {
+    ASSERT_EQ(list_active_leases(vm_index).size(), 1);
+  }
+}
+
+TEST_F(FullWholeBlockPoolTest, VmThatReleasesItsBlockGetsASliceBeforeNewVms) {
+  add_vms(10);
+  request_blocks();
+  agents[0].report.add_released_leases()->set_lease_id(list_active_leases(7).at(0).lease_id());
+  std::ranges::reverse(*agents[0].report.mutable_demands());
+  run_for(150ms);
+  ASSERT_EQ(list_active_leases(7).size(), 1);
+  EXPECT_EQ(list_active_leases(7).front().vm_ids_size(), 4);
+}
+
+TEST_F(FullWholeBlockPoolTest, ReissuedFloorBlockIsNotRecalled) {
+  reboot_host();
+  request_blocks();
+  add_vms(1);
+  request_blocks();
+  ASSERT_FALSE(agents[0].last_update.share_limits().empty());
+  for (const proto::ShareLimit& limit : agents[0].last_update.share_limits()) {
+    EXPECT_FALSE(limit.has_max_blocks());
+  }
+}
+
 class FullSlicedPoolTest : public VmLeaseTest {
  protected:
   /// 248 VMs have eighths of 31 blocks. Their raised floors need 62, and another host has the last.

@@ -120,6 +120,8 @@ class Vm final : public flow::FlowListener {
   PortCensus take_census();
   void update_demand();
   std::uint32_t get_block_limit() const;
+  /// Returns get_block_limit(), or 0 while the VM is idle and its floor block is recalled.
+  std::uint32_t get_open_limit() const;
   void release_idle_leases();
   void resize_table();
   std::uint32_t choose_bucket_count() const;

@@ -84,13 +84,13 @@ void Vm::evaluate_needs() {
   ports_.end_probations(host_.outages);
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
-      std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_block_limit()));
+      std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_open_limit()));
   if (has_changed && !pending_packets_.empty()) {
     process_pending_packets(true);
   }
   update_demand();
   resize_table();
-  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_block_limit()));
+  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_open_limit()));
   update_live_count();
   update_flow_limit();
   if (!pending_packets_.empty()) {
@@ -169,6 +169,16 @@ std::uint32_t Vm::get_block_limit() const {
       std::uint64_t{gateway_.min_ports_per_vm} + pool_status_.light_vm_ports;
   return has_guest_ ? std::max(pool_status_.block_limit, to_block_count(light_port_count, gateway_))
                     : 0;
+}
+
+std::uint32_t Vm::get_open_limit() const {
+  // A limit of 0 below a floor offers a slice in exchange for the VM's whole blocks. A block with a
+  // record could not be released, so closing it would only refuse flows.
+  const bool can_exchange_blocks =
+      pool_status_.block_limit == 0 && gateway_.min_ports_per_vm != 0 &&
+      host_.is_control_plane_reachable && host_.are_vm_leases_enabled && pending_packets_.empty() &&
+      ports_.get_probation_count() == 0 && flow::load_shared(get_state().record_count) <= 0;
+  return can_exchange_blocks ? 0 : get_block_limit();
 }
 
 void Vm::release_idle_leases() {

@@ -71,7 +71,22 @@ bool BlockAllocator::can_grant_required_block() const {
 }
 
 std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
-  return context_ ? controller::find_block_limit(*context_) : std::nullopt;
+  const auto limit = context_ ? controller::find_block_limit(*context_) : std::nullopt;
+  if (limit == 0 && vm_id_.is_valid() && context_->pool.floor_ports_per_vm != 0 &&
+      !can_exchange_blocks()) {
+    return context_->count_leases() > 1 ? std::optional(1U) : std::nullopt;
+  }
+  return limit;
+}
+
+bool BlockAllocator::can_exchange_blocks() const {
+  // All of the host's VMs may release their blocks at once. A reissued block does not become free.
+  const HostShare& host = pool_.get_hosts().at(host_id_);
+  return host.blocks.get_reserved_blocks() * host.slice_count >=
+             host.vm_count - host.sliced_vm_count &&
+         std::ranges::none_of(
+             state_.get_leases().get_host_blocks(host_id_),
+             [&](const HostBlock& block) { return block.is_reissued && block.vm_id == vm_id_; });
 }
 
 proto::BlockDemand BlockAllocator::limit_demand(proto::BlockDemand demand) const {
@@ -258,7 +273,7 @@ std::uint32_t compute_floor_in_force(const ClusterState& state, const Pool& pool
   std::uint32_t floor_ports = status.floor_ports_per_vm;
   // Revoked blocks return by themselves.
   if (status.free_blocks > status.reserved_blocks || status.revoked_blocks != 0 ||
-      status.is_oversubscribed || !state.get_leases().has_slices()) {
+      status.is_oversubscribed) {
     return floor_ports;
   }
   for (const auto& [vm_id, vm] : pool.get_vms()) {

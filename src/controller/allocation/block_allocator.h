@@ -17,7 +17,8 @@ class BlockAllocator {
   bool can_grant_toward(const proto::BlockDemand& demand) const;
   /// Returns whether the holder would get one more block that it requires.
   bool can_grant_required_block() const;
-  /// Returns the number of leases to which the holder must drain, if it has more.
+  /// Returns the number of leases to which the holder must drain, if it has more. For a VM with a
+  /// floor, 0 means that it gets a slice once it has released its whole blocks.
   std::optional<std::uint32_t> find_block_limit() const;
   /// Returns `demand`, lowered to the holder's fair share if the pool's budget is used up.
   proto::BlockDemand limit_demand(proto::BlockDemand demand) const;
@@ -37,6 +38,8 @@ class BlockAllocator {
   /// Returns whether the VM's first lease is missing, and must be a slice.
   bool needs_slice() const;
   bool can_grant_slice() const;
+  /// Returns whether the VM would be granted a slice if it released its whole blocks.
+  bool can_exchange_blocks() const;
   /// Returns the VM's own quarantined blocks that replace its floor, if the pool is short of
   /// others.
   std::vector<const HostBlock*> list_reissuable_blocks() const;

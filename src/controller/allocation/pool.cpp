@@ -64,7 +64,10 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
     for (const VmId vm_id : owners) {
       if (const auto vm = vms_.find(vm_id);
           is_leased && vm != vms_.end() && vm->second.is_declared) {
+        std::uint32_t& sliced_vm_count = hosts_.at(vm->second.host_id).sliced_vm_count;
+        sliced_vm_count -= vm->second.slice_count != 0;
         vm->second.slice_count += delta;
+        sliced_vm_count += vm->second.slice_count != 0;
       }
     }
   }

@@ -19,6 +19,8 @@ struct VmShare {
 
 struct HostShare {
   std::uint32_t vm_count = 0;
+  /// The part of `vm_count` that has a slice.
+  std::uint32_t sliced_vm_count = 0;
   /// The slices of a floor lease on this host.
   std::uint32_t slice_count = 1;
   /// The sliced blocks, and those that a 0.1.0 agent shares. The floor includes the floor blocks

@@ -86,3 +86,23 @@ def test_vm_with_a_slice_grows_to_its_port_limit(sliced_cluster):
     wait_until_connected(sliced_cluster, "web")
 
     assert_opens_connections(sliced_cluster, "web", 600)
+
+
+def declare_leasing_vms(count):
+    """The agent leases the floors of these VMs, and the development cluster creates no guest for them."""
+    return [vm | {"interface": f"bn-{index}"} for index, vm in enumerate(declare_idle_vms(count, "host-0"))]
+
+
+def list_leases(cluster):
+    return cluster.get_json("get", "leases")["leases"]
+
+
+def test_vm_added_to_a_pool_that_whole_blocks_fill_gets_a_slice(sliced_cluster):
+    sliced_cluster.apply_manifest(gateways=[declare_shop(min_ports_per_vm=1024)], vms=declare_leasing_vms(63))
+    wait_until(lambda: len(list_leases(sliced_cluster)) == 63, description="a block for each VM")
+
+    sliced_cluster.apply_manifest(vms=[declare_vm("web", "shop")])
+
+    wait_until(lambda: len({name for lease in list_leases(sliced_cluster) for name in lease["vms"] if name}) == 64,
+               description="a lease for each VM")
+    wait_until_connected(sliced_cluster, "web")
