@@ -355,6 +355,20 @@ TEST_F(FullSlicedPoolTest, FloorInForceIsZeroWhileAVmCanGetNoSlice) {
   EXPECT_EQ(get_floor_in_force(), 0);
 }
 
+TEST_F(VmLeaseTest, RaisedFloorIsLeasedInSlicesAlsoWhileWholeBlocksAreFree) {
+  use_small_pool();
+  add_vms(239);
+  request_blocks();
+  proto::ApplyRequest request;
+  (*request.add_gateways() = *manifest.gateways().rbegin())
+      .add_addresses(Ipv4Address(203, 0, 113, 4).get_value());
+  ASSERT_TRUE(apply_request(request).has_value());
+  run_for(100ms);
+  request_blocks(std::vector<std::uint32_t>(240, 2));
+  EXPECT_EQ(agents[0].view.get_config().gateways(0).floor_ports_per_vm(), 256);
+  EXPECT_EQ(agents[0].get_lease_count(), 60);
+}
+
 TEST_F(VmLeaseTest, VmsAddedOneAtATimeFillTheSlices) {
   use_small_pool();
   add_vms(239);

@@ -107,7 +107,8 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
                            static_cast<std::uint32_t>(std::min(fragmented_datagrams_.get_count(),
                                                                kMaxIdentificationCount))});
   }
-  const std::uint32_t floor_count = to_block_count(gateway.min_ports_per_vm, gateway);
+  const std::uint32_t floor_count =
+      std::max(to_block_count(gateway.min_ports_per_vm, gateway), census.floor_lease_count);
   std::uint32_t required_count = std::max(to_block_count(census.busy_count, gateway), floor_count);
   std::uint32_t needed_count = std::max(to_block_count(port_count, gateway), required_count);
   const bool has_shortage = census.pending_count != 0 || current_time < shortage_end_time_;

@@ -44,6 +44,8 @@ struct PortCensus {
   std::uint32_t active_block_count = 0;
   /// The part of `active_block_count` that carries only TCP (S11).
   std::uint32_t probation_block_count = 0;
+  /// The leases that the floor needs. With slices, they may be more than its blocks.
+  std::uint32_t floor_lease_count = 0;
 };
 
 /// Decides how many blocks one VM needs. See journal/demand-prediction.md.

@@ -10,11 +10,41 @@
 namespace blocknat::nat {
 namespace {
 
+bool is_slice(const OwnedRange& range) {
+  return !range.is_borrowed && range.ports.count < range.lease->config.port_count;
+}
+
+/// A controller plans slices only for a floor of at most half a block.
+bool is_obsolete_slice(const OwnedRange& range, std::uint32_t floor_port_count) {
+  return is_slice(range) && 2 * floor_port_count > range.lease->config.port_count;
+}
+
 /// Ranges without probation serve every protocol. A slice cannot be released alone, and a range
-/// with more records is further from being idle. A borrowed one should drain.
-auto get_preference(const OwnedRange* range) {
-  return std::tuple(range->lease->is_in_probation(), range->is_borrowed, range->ports.count,
+/// with more records is further from being idle. A borrowed one, or an obsolete slice, should drain.
+auto get_preference(const OwnedRange* range, std::uint32_t floor_port_count) {
+  return std::tuple(range->lease->is_in_probation(), range->is_borrowed,
+                    is_obsolete_slice(*range, floor_port_count), range->ports.count,
                     !range->is_open, ~range->record_count, range->lease->config.id);
+}
+
+/// Returns how many leases give a VM `floor_port_count` ports, if it opens `ranges` in this order
+/// and further leases are whole blocks. Returns 0 if `ranges` has none but borrowed ones.
+std::uint32_t count_floor_leases(std::span<OwnedRange* const> ranges,
+                                 std::uint32_t floor_port_count) {
+  std::uint32_t lease_count = 0;
+  std::uint32_t block_size = 0;
+  std::uint32_t remaining_count = floor_port_count;
+  for (const OwnedRange* range : ranges) {
+    if (remaining_count != 0 && !range->is_borrowed) {
+      ++lease_count;
+      block_size = range->lease->config.port_count;
+      // Whole blocks replace an obsolete slice, which must stay open until they can.
+      if (!is_obsolete_slice(*range, floor_port_count)) {
+        remaining_count -= std::min<std::uint32_t>(remaining_count, range->ports.count);
+      }
+    }
+  }
+  return block_size == 0 ? 0 : lease_count + (remaining_count + block_size - 1) / block_size;
 }
 
 /// New leases come last, so that the positions of the others stay the same.
@@ -145,7 +175,10 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   }
   usable_count_ = static_cast<std::uint32_t>(ranges.size());
   open_count_ = std::min(block_count, usable_count_);
-  std::ranges::sort(ranges, {}, get_preference);
+  std::ranges::sort(ranges, {}, [&](const OwnedRange* range) {
+    return get_preference(range, floor_port_count_);
+  });
+  floor_lease_count_ = count_floor_leases(ranges, floor_port_count_);
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     OwnedRange& range = *ranges[index];
     range.is_open = index < open_count_;

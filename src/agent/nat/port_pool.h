@@ -71,6 +71,10 @@ class PortPool {
 
   /// Call it after a lease's state or probation has changed.
   void invalidate_selection() { is_selection_current_ = false; }
+  void set_floor(std::uint32_t port_count) {
+    is_selection_current_ &= floor_port_count_ == port_count;
+    floor_port_count_ = port_count;
+  }
   /// Ends the probations that are over.
   void end_probations(const OutageClock& clock);
   /// Opens up to `block_count` usable ranges, and closes the others. Returns true after a change.
@@ -81,6 +85,8 @@ class PortPool {
   std::uint32_t get_usable_count() const { return usable_count_; }
   /// Returns by how many ports the usable ranges are smaller than whole blocks.
   std::uint32_t get_missing_port_count() const { return missing_port_count_; }
+  /// Returns how many leases the floor needs, given the VM's slices, or 0 if it has no lease.
+  std::uint32_t get_floor_lease_count() const { return floor_lease_count_; }
   /// These two exclude the borrowed ranges.
   std::uint32_t get_active_count() const { return active_count_; }
   std::uint32_t get_probation_count() const { return probation_count_; }
@@ -109,6 +115,8 @@ class PortPool {
   std::uint32_t open_count_ = 0;
   std::uint32_t usable_count_ = 0;
   std::uint32_t missing_port_count_ = 0;
+  std::uint32_t floor_port_count_ = 0;
+  std::uint32_t floor_lease_count_ = 0;
   /// The usable ranges without a probation.
   std::uint32_t ready_count_ = 0;
   std::uint32_t active_count_ = 0;

@@ -81,6 +81,7 @@ void Vm::advance_sweep() {
 
 void Vm::evaluate_needs() {
   flow::VmState& state = get_state();
+  ports_.set_floor(gateway_.min_ports_per_vm);
   ports_.end_probations(host_.outages);
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
@@ -137,7 +138,8 @@ PortCensus Vm::take_census() {
               std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
           .open_block_count = ports_.get_open_count(),
           .active_block_count = ports_.get_active_count(),
-          .probation_block_count = ports_.get_probation_count()};
+          .probation_block_count = ports_.get_probation_count(),
+          .floor_lease_count = ports_.get_floor_lease_count()};
 }
 
 void Vm::update_demand() {

@@ -157,7 +157,7 @@ std::optional<LeaseOwners> BlockAllocator::find_further_slice_owners() const {
   const PoolStatus& status = pool_.get_status();
   if (context_->slice_count == 0 || status.free_blocks == 0 ||
       pool_.get_hosts().at(host_id_).blocks.get_reserved_blocks() == 0 ||
-      controller::can_grant_required_block(*context_) ||
+      pool_.get_hosts().at(host_id_).slice_count == 1 ||
       count_leased_ports() >= status.floor_ports_per_vm) {
     return std::nullopt;
   }

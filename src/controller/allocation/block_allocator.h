@@ -32,8 +32,8 @@ class BlockAllocator {
 
  private:
   std::uint32_t count_leased_ports() const;
-  /// Returns the owners of the VM's slice if that is below the floor, the VM can get no block of
-  /// its own, and its host has a reserved one.
+  /// Returns the owners of the VM's slice if that is below the floor, and its host has a block
+  /// reserved for slices.
   std::optional<LeaseOwners> find_further_slice_owners() const;
   /// Returns whether the VM's first lease is missing, and must be a slice.
   bool needs_slice() const;

@@ -106,3 +106,16 @@ def test_vm_added_to_a_pool_that_whole_blocks_fill_gets_a_slice(sliced_cluster):
     wait_until(lambda: len({name for lease in list_leases(sliced_cluster) for name in lease["vms"] if name}) == 64,
                description="a lease for each VM")
     wait_until_connected(sliced_cluster, "web")
+
+
+def test_whole_blocks_replace_slices_once_addresses_are_added(sliced_cluster):
+    sliced_cluster.apply_manifest(gateways=[declare_shop(min_ports_per_vm=1024)], vms=declare_leasing_vms(120))
+    wait_until(lambda: len(list_leases(sliced_cluster)) == 30, description="a quarter of a block for each VM")
+
+    sliced_cluster.apply_manifest(
+        gateways=[declare_shop(min_ports_per_vm=1024) | {"addresses": ["203.0.113.1", "203.0.113.2"]}])
+
+    # The 126 blocks suffice only if the slices are released.
+    expected_owners = sorted([vm["name"]] for vm in declare_leasing_vms(120))
+    wait_until(lambda: sorted(lease["vms"] for lease in list_leases(sliced_cluster)) == expected_owners, timeout=90,
+               description="one whole block for each VM")
