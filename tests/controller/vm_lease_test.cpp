@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "state/resources/flow_cuts.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::controller {
@@ -300,6 +301,67 @@ TEST_F(FullWholeBlockPoolTest, ReissuedFloorBlockIsNotRecalled) {
   for (const proto::ShareLimit& limit : agents[0].last_update.share_limits()) {
     EXPECT_FALSE(limit.has_max_blocks());
   }
+}
+
+class DrainedFloorTest : public VmLeaseTest {
+ protected:
+  DrainedFloorTest() {
+    use_small_pool();
+    add_vms(7);
+    request_blocks(std::vector<std::uint32_t>(8, 2));
+    proto::ApplyRequest request;
+    (*request.add_gateways() = *manifest.gateways().rbegin())
+        .add_addresses(kOtherAddress.get_value());
+    EXPECT_TRUE(apply_request(request).has_value());
+    add_vms(1);
+  }
+
+  void start_drain() {
+    agents[0].report.clear_demands();
+    proto::ApplyRequest request;
+    proto::AddressDrain& drain = *request.add_address_drains();
+    drain.set_address(manifest.gateways().rbegin()->addresses(0));
+    drain.set_deadline_unix_ms(kNoDrainDeadline);
+    ASSERT_TRUE(apply_request(request).has_value());
+    run_for(150ms);
+  }
+
+  static constexpr Ipv4Address kOtherAddress{203, 0, 113, 4};
+};
+
+TEST_F(DrainedFloorTest, FloorStaysActiveUntilTheOtherAddressHasRoom) {
+  request_blocks({2, 2, 2, 2, 2, 2, 2, 2, 63});
+  start_drain();
+  for (int vm_index = 0; vm_index < 8; ++vm_index) {
+    ASSERT_EQ(list_active_leases(vm_index).size(), 1);
+  }
+  follow_recalls();
+  request_blocks();
+  for (int vm_index = 0; vm_index < 8; ++vm_index) {
+    ASSERT_EQ(list_active_leases(vm_index).size(), 1);
+    EXPECT_EQ(list_active_leases(vm_index).front().address(), kOtherAddress.get_value());
+  }
+}
+
+TEST_F(DrainedFloorTest, FloorDrainsAtOnceIfTheOtherAddressHasRoom) {
+  start_drain();
+  EXPECT_TRUE(list_active_leases(0).empty());
+}
+
+TEST_F(DrainedFloorTest, DrainDoesNotWaitForSlicesOfVmsThatHaveWholeBlocks) {
+  add_vms(83);
+  request_blocks();
+  const auto count_active_leases = [&] {
+    return std::ranges::count_if(agents[0].view.get_leases(), [](const auto& entry) {
+      return entry.second.state() == proto::Lease::ACTIVE &&
+             entry.second.address() != kOtherAddress.get_value();
+    });
+  };
+  // The plan reserves 23 blocks for 92 quarters, but only the drained VMs need a new lease.
+  start_drain();
+  const PoolStatus pool = get_leader().get_pool_status(GatewayId(get_vms()[0].gateway_uid()));
+  ASSERT_LT(pool.free_blocks, pool.reserved_blocks);
+  EXPECT_EQ(count_active_leases(), 0);
 }
 
 class FullSlicedPoolTest : public VmLeaseTest {

@@ -20,7 +20,8 @@ bool is_obsolete_slice(const OwnedRange& range, std::uint32_t floor_port_count) 
 }
 
 /// Ranges without probation serve every protocol. A slice cannot be released alone, and a range
-/// with more records is further from being idle. A borrowed one, or an obsolete slice, should drain.
+/// with more records is further from being idle. A borrowed one, or an obsolete slice, should
+/// drain.
 auto get_preference(const OwnedRange* range, std::uint32_t floor_port_count) {
   return std::tuple(range->lease->is_in_probation(), range->is_borrowed,
                     is_obsolete_slice(*range, floor_port_count), range->ports.count,

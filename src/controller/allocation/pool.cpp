@@ -53,10 +53,13 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
   status_.reserved_blocks -= host.get_reserved_blocks();
   count_excess(host, -1);
   if (owners.size() == 1) {
-    Share& vm = vms_.try_emplace(owners.front(), VmShare{host_id}).first->second.blocks;
+    VmShare& owner = vms_.try_emplace(owners.front(), VmShare{host_id}).first->second;
+    Share& vm = owner.blocks;
     host.floor_blocks -= vm.get_reserved_blocks();
     count_excess(vm, -1);
+    count_vm(owner, -1);
     vm.*count_member += delta;
+    count_vm(owner, 1);
     count_excess(vm, 1);
     host.floor_blocks += vm.get_reserved_blocks();
   } else {
@@ -64,15 +67,33 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
     for (const VmId vm_id : owners) {
       if (const auto vm = vms_.find(vm_id);
           is_leased && vm != vms_.end() && vm->second.is_declared) {
-        std::uint32_t& sliced_vm_count = hosts_.at(vm->second.host_id).sliced_vm_count;
-        sliced_vm_count -= vm->second.slice_count != 0;
+        count_vm(vm->second, -1);
         vm->second.slice_count += delta;
-        sliced_vm_count += vm->second.slice_count != 0;
+        count_vm(vm->second, 1);
       }
     }
   }
   count_excess(host, 1);
   status_.reserved_blocks += host.get_reserved_blocks();
+}
+
+void Pool::count_vm(const VmShare& vm, int delta) {
+  if (vm.is_declared && (vm.slice_count != 0 || vm.blocks.leased_blocks != 0)) {
+    HostShare& host = hosts_.at(vm.host_id);
+    host.leased_vm_count += delta;
+    host.sliced_vm_count += vm.slice_count != 0 ? delta : 0;
+  }
+}
+
+std::uint32_t Pool::count_missing_floor_blocks() const {
+  std::uint32_t block_count = 0;
+  for (const auto& [host_id, host] : hosts_) {
+    const std::uint32_t reserved_count = host.blocks.get_reserved_blocks();
+    const std::uint32_t sliced_count =
+        (host.vm_count - host.leased_vm_count + host.slice_count - 1) / host.slice_count;
+    block_count += host.slice_count > 1 ? std::min(reserved_count, sliced_count) : reserved_count;
+  }
+  return block_count;
 }
 
 void Pool::set_claim(VmId vm_id, std::uint32_t claimed_excess) {

@@ -21,6 +21,8 @@ struct HostShare {
   std::uint32_t vm_count = 0;
   /// The part of `vm_count` that has a slice.
   std::uint32_t sliced_vm_count = 0;
+  /// The part of `vm_count` that has a slice or a block of its own.
+  std::uint32_t leased_vm_count = 0;
   /// The slices of a floor lease on this host.
   std::uint32_t slice_count = 1;
   /// The sliced blocks, and those that a 0.1.0 agent shares. The floor includes the floor blocks
@@ -48,6 +50,8 @@ class Pool {
   std::uint32_t get_block_size() const { return block_size_; }
   /// Returns the addresses from which blocks may be granted.
   const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
+  /// Returns the reserved blocks, without those for slices of VMs that have a lease.
+  std::uint32_t count_missing_floor_blocks() const;
   bool contains_address(Ipv4Address address) const;
   const auto& get_vms() const { return vms_; }
   const auto& get_hosts() const { return hosts_; }
@@ -58,6 +62,8 @@ class Pool {
 
  private:
   void add_floors(HostId host_id, const std::vector<VmId>& vm_ids, const FloorPlan& plan);
+  /// Adds `delta` to the VM counts of the host of `vm` that include it.
+  void count_vm(const VmShare& vm, int delta);
   void count_excess(const Share& share, int delta);
 
   PoolStatus status_;

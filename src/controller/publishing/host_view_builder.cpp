@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/allocation/block_allocator.h"
+#include "controller/allocation/retained_floors.h"
 #include "controller/allocation/slice_planner.h"
 #include "state/features.h"
 #include "state/host_view.h"
@@ -60,10 +61,11 @@ proto::Lease::State get_lease_state(const ClusterState& state, const HostBlock& 
 
 }  // namespace
 
-void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) const {
+void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) {
   const std::span<const HostBlock> blocks = state_.get_leases().get_host_blocks(host_id);
   const LeaseId first_lease_id(state_.get_incarnation(host_id).number);
   std::vector<SlicedLease> sliced_leases = list_sliced_leases(state_, host_id);
+  const std::vector<LeaseId> retained_ids = list_retained_floors(state_, pools_, host_id);
   for (auto block = std::ranges::lower_bound(blocks, first_lease_id, {}, &HostBlock::lease_id);
        block != blocks.end(); ++block) {
     bool is_superseded = false;
@@ -71,7 +73,11 @@ void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) const {
       is_superseded = sliced_leases.back().current_owners.empty();
       sliced_leases.pop_back();
     }
-    visit(*block, is_superseded ? proto::Lease::DRAINING : get_lease_state(state_, *block));
+    if (std::ranges::binary_search(retained_ids, block->lease_id)) {
+      visit(*block, proto::Lease::ACTIVE);
+    } else {
+      visit(*block, is_superseded ? proto::Lease::DRAINING : get_lease_state(state_, *block));
+    }
   }
 }
 
@@ -179,7 +185,7 @@ bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_
   return update.has_config() || update.base_lease_digest() != update.lease_digest();
 }
 
-std::uint64_t HostViewBuilder::compute_lease_digest(HostId host_id) const {
+std::uint64_t HostViewBuilder::compute_lease_digest(HostId host_id) {
   std::uint64_t digest = kEmptyHostLeaseDigest;
   visit_leases(host_id, [&](const HostBlock& block, proto::Lease::State state) {
     digest ^= compute_host_lease_hash(block.lease_id, state);
@@ -237,7 +243,7 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
 }
 
 void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
-                                 proto::AgentUpdate& update) const {
+                                 proto::AgentUpdate& update) {
   const std::uint64_t digest = compute_lease_digest(host_id);
   const bool is_unchanged = digest == baseline.lease_digest;
   update.set_lease_digest(digest);

@@ -43,7 +43,7 @@ class HostViewBuilder {
                     proto::AgentUpdate& update);
 
   std::uint64_t get_config_digest(const proto::Host& host) { return get_summary(host).digest; }
-  std::uint64_t compute_lease_digest(HostId host_id) const;
+  std::uint64_t compute_lease_digest(HostId host_id);
   const Pool& get_pool(GatewayId gateway_id) { return pools_.get_pool(gateway_id); }
 
  private:
@@ -64,14 +64,14 @@ class HostViewBuilder {
   void invalidate_gateway_hosts(GatewayId gateway_id, std::vector<HostId>& changed_hosts);
   std::uint32_t get_published_floor(GatewayId gateway_id);
   void build_config(const proto::Host& host, bool omits_restricted_vms, proto::HostConfig& config);
-  void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update) const;
+  void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update);
   /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);
   void add_pool_flags(const proto::Host& host, bool supports_vm_leases, proto::AgentUpdate& update);
   void add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
                        proto::AgentUpdate& update);
   /// Calls `visit` with each block of the host's current incarnation and its state, in lease order.
-  void visit_leases(HostId host_id, const auto& visit) const;
+  void visit_leases(HostId host_id, const auto& visit);
 
   const ClusterState& state_;
   PoolIndex pools_;
