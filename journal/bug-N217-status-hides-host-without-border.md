@@ -5,10 +5,10 @@
 **Cause.** `healthy` counted only the hosts' connections to the controllers.
 
 **Fix.** An agent sets `lacks_border` in its third report of statistics in a row without a reply from a forwarding border. `status` then has the outage `HostWithoutBorder`, if the host is connected and has VMs, and
-some border forwards.
+some border forwards. Once a border answers, the next heartbeat carries new statistics.
 
 **Rejected.** `reaches_forwarding_border` is false for agents that lack the field, and after a stall of 3 s. The borders' lists of the hosts that they hear would miss a loss toward the host.
 
-**Cost.** The alert takes 10 to 20 s, and older agents never cause it. It ends with the next statistics, up to 6 s after a border answers. `status` reads one field of each host's statistics.
+**Cost.** The alert takes 10 to 20 s, and older agents never cause it. It can outlast a restart of the agent by 5 s. `status` reads one field of each host's statistics.
 
 **Tests.** `test_status_names_a_host_that_reaches_no_border` fails without the fix. `IdleHostLacksABorderOnlyWhileAllStaySilent` and `HostIsNamedOnlyWhileItReportsThatItLacksAForwardingBorder` cover false alerts.

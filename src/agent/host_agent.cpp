@@ -392,7 +392,7 @@ void HostAgent::send_report(MonotonicTime current_time) {
   for (proto::AgentQueryResult& result : std::exchange(query_results_, {})) {
     *report.add_query_results() = std::move(result);
   }
-  if (scheduler_.are_statistics_due(current_time)) {
+  if (scheduler_.are_statistics_due(current_time) || usage_.has_regained_border(*this)) {
     report.set_statistics(usage_.summarize_usage(*this, current_time).SerializeAsString());
   }
   const RequestStatus status = get_request_status(current_time);

@@ -138,6 +138,11 @@ proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, Monotonic
   return host_usage;
 }
 
+bool UsageReporter::has_regained_border(const HostAgent& host) const {
+  return borderless_count_ == kMinBorderlessCount &&
+         host.get_services().borders.get_last_reply_time() != last_reply_time_;
+}
+
 void UsageReporter::update_borderless_count(const BorderMonitor& borders) {
   if (std::exchange(last_reply_time_, borders.get_last_reply_time()) !=
       borders.get_last_reply_time()) {

@@ -28,6 +28,9 @@ class UsageReporter {
                           MonotonicTime current_time);
   /// The encoding of the result is not empty, and takes at most kMaxStatisticsBytes.
   proto::HostUsage summarize_usage(const HostAgent& host, MonotonicTime current_time);
+  /// Returns true if the last summary says that the host lacks a border, and one has answered
+  /// since.
+  bool has_regained_border(const HostAgent& host) const;
 
  private:
   struct RemovedVm {

@@ -54,8 +54,12 @@ TEST_F(UsageReportTest, IdleHostLacksABorderOnlyWhileAllStaySilent) {
   advance_time(30s);
   EXPECT_TRUE(wait_for_usage().lacks_border());
 
+  for (reports.clear(); !find_last_usage();) {
+    advance_time(100ms);
+  }
   border_replies = replies;
-  EXPECT_FALSE(wait_for_usage().lacks_border());
+  advance_time(3s);  // The next periodic statistics are not due yet.
+  EXPECT_FALSE(find_last_usage().value().lacks_border());
 }
 
 TEST_F(UsageReportTest, ListsEveryVmOfACrowdedHost) {
