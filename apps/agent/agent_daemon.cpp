@@ -271,6 +271,7 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
       core_->apply_stored_declaration(0, *config, get_monotonic_time());
     }
   }
+  devices_.finish_import();
   return {};
 }
 

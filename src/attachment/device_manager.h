@@ -102,6 +102,8 @@ class DeviceManager {
   void export_devices(proto::HandoverProcess& state) const;
   /// Makes attach_device duplicate the descriptors in `state` instead of opening interfaces.
   void import_devices(const proto::HandoverProcess& state);
+  /// Ends the effect of import_devices. Call it before those descriptors are closed.
+  void finish_import() { inherited_devices_.clear(); }
 
  private:
   struct Device {
