@@ -9,7 +9,7 @@
 
 **Cost.** The queue of a stalled agent can hold four times as much: 256 MiB for a guest that sends only frames of 64 KiB.
 
-**Not covered.** The tester saw the loss in no counter, and an overflow during a reload is probably still not counted. A TAP that an earlier release has opened
+**Not covered.** The tester saw the loss in no counter, and an overflow during a reload is still not counted (N227). A TAP that an earlier release has opened
 keeps its queue length until the agent opens it again.
 
 **Test.** `test_tap_of_a_paused_agent_queues_as_many_frames_as_a_socket`, which lost 2,003 of 3,000 frames without the fix.

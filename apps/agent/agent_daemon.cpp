@@ -77,7 +77,9 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
     : loop_(loop),
       configuration_(std::move(configuration)),
       send_workers_(configuration_.worker_count),
-      devices_(loop, {configuration_.data_directory, configuration_.underlay.address},
+      devices_(loop,
+               {configuration_.data_directory, configuration_.underlay.address,
+                configuration_.translator.vm_mtu},
                {.on_packets = std::bind_front(&AgentDaemon::handle_device_packets, this),
                 .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this),
                 .save_owners =

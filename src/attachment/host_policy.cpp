@@ -141,7 +141,12 @@ InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::Pi
   return policy;
 }
 
-bool HostPolicy::has_tc_redirects(const Link& link) const {
+bool HostPolicy::has_tc_redirects(const Link& link, const fastpath::PinDirectory* pins,
+                                  std::uint32_t vlan_filter_id) const {
+  if (has_foreign_programs(link, Hook::Ingress, pins, vlan_filter_id) ||
+      has_foreign_programs(link, Hook::Egress, pins)) {
+    return true;
+  }
   return std::ranges::any_of(
       get_disciplines(link.index), [&](const QueueingDiscipline& discipline) {
         return discipline.parent == TC_H_INGRESS &&

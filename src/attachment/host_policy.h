@@ -39,9 +39,10 @@ class HostPolicy {
   /// VlanFilters::get_program_id.
   InterfacePolicy query_interface(const Link& link, const fastpath::PinDirectory* pins,
                                   std::uint32_t vlan_filter_id) const;
-  /// Returns whether the interface has a tc filter other than blocknat's that may redirect, in
-  /// either direction.
-  bool has_tc_redirects(const Link& link) const;
+  /// Returns whether the interface has a tcx program or a tc filter other than blocknat's that may
+  /// redirect, in either direction. See query_interface for the parameters.
+  bool has_tc_redirects(const Link& link, const fastpath::PinDirectory* pins,
+                        std::uint32_t vlan_filter_id) const;
   /// Returns whether the interface has an nftables chain that may redirect to an IFB.
   bool has_chain_redirects(const Link& link) const;
   /// An IFB device returns the frames that a filter sends to it after their interface's ingress

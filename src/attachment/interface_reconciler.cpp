@@ -1,5 +1,6 @@
 #include "attachment/interface_reconciler.h"
 
+#include <linux/if_ether.h>
 #include <linux/pkt_sched.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
@@ -70,7 +71,8 @@ const QueueingDiscipline* find_shaper(const Link& link, const HostPolicy& policy
 /// A qdisc's backlog can outlast the process on a persistent TAP, and nothing after the qdisc can
 /// check the guest (P1). Any redirect of the TAP may lead to any IFB.
 Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const LinkTable& links,
-                           const HostPolicy& policy) {
+                           const HostPolicy& policy, const fastpath::PinDirectory* pins,
+                           std::uint32_t vlan_filter_id) {
   if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
     return {};
   }
@@ -85,7 +87,8 @@ Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const Li
   }
   for (const auto& [index, link] : links.get_links()) {
     if (link.kind == "ifb" && find_shaper(link, policy) != nullptr &&
-        (policy.has_tc_redirects(guest_link) || policy.has_chain_redirects(guest_link))) {
+        (policy.has_tc_redirects(guest_link, pins, vlan_filter_id) ||
+         policy.has_chain_redirects(guest_link))) {
       return make_error(
           "the persistent TAP {} has a filter that can redirect, and a backlog in the IFB {} "
           "could pass to its next process; let the guest's process create the TAP",
@@ -295,9 +298,9 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
     BLOCKNAT_RETURN_IF_ERROR(guest.check_interface(*link));
     guest.record_interface(*link);
   }
+  const fastpath::PinDirectory* pins = guest_watcher_ ? &guest_watcher_->get_pins() : nullptr;
   const InterfacePolicy current_policy =
-      policy.query_interface(*link, guest_watcher_ ? &guest_watcher_->get_pins() : nullptr,
-                             vlan_filters_.get_program_id());
+      policy.query_interface(*link, pins, vlan_filters_.get_program_id());
   const MonotonicTime current_time = get_monotonic_time();
   if (merge_policies(std::exchange(state.observed_policy, current_policy), current_policy) !=
       current_policy) {
@@ -307,7 +310,8 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
                      ? merge_policies(state.policy, current_policy)
                      : current_policy;
   const Link& guest_link = find_guest_link(vm, link->index, links);
-  BLOCKNAT_RETURN_IF_ERROR(check_guest_shapers(vm, guest_link, links, policy));
+  BLOCKNAT_RETURN_IF_ERROR(
+      check_guest_shapers(vm, guest_link, links, policy, pins, vlan_filters_.get_program_id()));
   Binding binding = make_binding(vm, *link, guest_link);
   if (state.binding && state.binding->guest_id == 0 &&
       state.binding->interface_index == binding.interface_index &&
@@ -509,6 +513,10 @@ Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const Vm
     Link tap{.name = get_interface_key(vm.interface())};
     tap.index = if_nametoindex(tap.name.c_str());
     tap.tag = assign_tag(tap);
+    if (const Status status = vm_mtu_ > ETH_DATA_LEN ? set_link_mtu(tap.index, vm_mtu_) : Status();
+        !status) {
+      spdlog::warn("vm={}: {}", vm.name(), status.error().message);
+    }
     binding = make_binding(vm, tap, tap);
   }
   return std::move(port);

@@ -71,9 +71,10 @@ struct ReconcileResult {
 class InterfaceReconciler {
  public:
   /// `guest_watcher` may be null.
-  InterfaceReconciler(GuestStore& guests, Ipv4Address underlay_address,
+  InterfaceReconciler(GuestStore& guests, Ipv4Address underlay_address, unsigned vm_mtu,
                       std::shared_ptr<fastpath::GuestWatcher> guest_watcher)
       : underlay_address_(underlay_address),
+        vm_mtu_(vm_mtu),
         guests_(guests),
         guest_watcher_(std::move(guest_watcher)) {}
 
@@ -140,6 +141,7 @@ class InterfaceReconciler {
   void sample_drops(const LinkTable& links, const HostPolicy& policy);
 
   Ipv4Address underlay_address_;
+  unsigned vm_mtu_;
   /// As of the current pass: list_underlay_links, and the interface that has `underlay_address_`.
   std::vector<unsigned> underlay_indexes_;
   std::string underlay_interface_name_;

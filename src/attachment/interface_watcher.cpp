@@ -38,7 +38,7 @@ InterfaceWatcher::InterfaceWatcher(const ReconcilerOptions& options,
     : on_result_(std::move(on_result)), thread_([this, options] {
         move_to_background_cpus();
         reconciler_.emplace(guests_.emplace(loop_, options.data_directory / "guests"),
-                            options.underlay_address, options.guest_watcher);
+                            options.underlay_address, options.vm_mtu, options.guest_watcher);
         subscribe(RTMGRP_LINK | RTMGRP_TC, NETLINK_ROUTE);
         subscribe(RTMGRP_NEIGH, NETLINK_ROUTE, [this](int descriptor) {
           return read_bridge_entry_loss(descriptor) || reconciler_.value().has_disarmed_watch();

@@ -13,6 +13,8 @@ namespace blocknat::attachment {
 struct ReconcilerOptions {
   std::filesystem::path data_directory;
   Ipv4Address underlay_address;
+  /// For the TAPs that the agent creates.
+  unsigned vm_mtu = 1500;
   /// Null without BPF maps.
   std::shared_ptr<fastpath::GuestWatcher> guest_watcher;
 };

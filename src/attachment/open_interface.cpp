@@ -94,6 +94,12 @@ Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links) {
   if (!link->is_ethernet) {
     return make_error("interface {} is not an Ethernet interface", name);
   }
+  if (link->kind == "macvtap") {
+    return make_error(
+        "interface {} is a macvtap, whose frames leave through its lower device without reaching "
+        "the agent; give the guest a TAP or a veth",
+        name);
+  }
   if (link->master_index != 0 && link->master_kind != "bridge") {
     return make_error("interface {} is a port of a device of kind '{}', not of a Linux bridge",
                       name, link->master_kind);

@@ -24,6 +24,7 @@ from network_namespace import IFF_NO_PI, TUNSETIFF, NetworkNamespace
 from released_programs import build_released_programs
 from repository import BINARY_DIRECTORY
 from tcp_pairs import SERVER_ADDRESS
+from tcx_programs import attach_redirect_program
 
 ETH_P_IP = 0x0800
 IFF_TAP = 0x0002
@@ -546,7 +547,11 @@ def test_requests_in_the_qdisc_of_the_agents_tap_end_with_their_guest(cluster, c
 
 
 def open_ifb_flow(cluster, tap, tool="tc"):
-    cluster.run_in("host-0", "sh", "-ec", f"ip link add shaper up type ifb; {IFB_REDIRECTS[tool]}")
+    run_ip_commands(cluster, "host-0", "link add shaper up type ifb")
+    if tool == "tcx":
+        cluster.call_in("host-0", lambda: attach_redirect_program(INTERFACE, "shaper"))
+    else:
+        cluster.run_in("host-0", "sh", "-ec", IFB_REDIRECTS[tool])
     wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="user_space") == 1)
     cluster.has_fast_path = False
     return TapFlow(cluster, tap)
@@ -574,7 +579,8 @@ def test_requests_in_an_ifb_open_no_flow_after_their_tap_is_closed(cluster):
         TapFlow(cluster, tap)
 
 
-@pytest.mark.parametrize("tool", IFB_REDIRECTS)
+@pytest.mark.parametrize("tool", [
+    *IFB_REDIRECTS, pytest.param("tcx", marks=pytest.mark.skipif(KERNEL_VERSION < (6, 6), reason="needs tcx"))])
 @on_one_path
 def test_requests_in_an_ifb_open_no_flow_for_the_next_process(cluster, tool):
     declare_persistent_tap(cluster)
