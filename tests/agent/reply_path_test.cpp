@@ -188,10 +188,10 @@ TEST_F(ReplyPathTest, HoldWaitsWhileTheRouterLosesHalfOfTheFlowsTowardOneBorder)
 
 TEST_F(ReplyPathTest, RestartedAgentKeepsWatchingALostPath) {
   start_with_lease();
-  // One path in 64 is lost, which routine probes find only after several seconds.
-  router_next_hops.resize(64, kFailedBorder);
+  // One path in 256 is lost, which routine probes often find only after a hold.
+  router_next_hops.resize(256, kFailedBorder);
   router_next_hops.front() = Endpoint{};
-  advance_time(60s);
+  advance_time(300s);
   ASSERT_TRUE(send_request(1));
   advance_time(60s);
   for (int round = 0; round < 30; ++round) {
