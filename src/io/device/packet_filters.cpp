@@ -118,6 +118,8 @@ Result<std::set<std::string>> list_redirecting_tables() {
   };
   RoutingRequest request((NFNL_SUBSYS_NFTABLES << 8U) | NFT_MSG_GETRULE, NLM_F_DUMP,
                          nfgenmsg{.nfgen_family = NFPROTO_NETDEV}, NETLINK_NETFILTER);
+  // A transaction on any table interrupts this dump, which can be long.
+  request.allow_inconsistent_dump();
   if (!request.execute_dump(add_rule, [&] { table_names.clear(); })) {
     return make_system_error("cannot list the nftables rules of the netdev family");
   }

@@ -45,6 +45,7 @@ struct NetfilterChain {
 Result<std::vector<NetfilterChain>> list_netfilter_chains();
 
 /// Returns the names of the nftables tables of the netdev family that have a `fwd` or `dup` rule.
+/// It can omit a table if rules are deleted during the call.
 Result<std::set<std::string>> list_redirecting_tables();
 
 }  // namespace blocknat

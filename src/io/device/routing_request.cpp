@@ -28,6 +28,7 @@ bool RoutingRequest::execute_dump(const Visitor& visit, const std::function<void
     }
     socket_ = open_routing_socket(protocol_);  // The old one holds the rest of the dump.
     std::ranges::copy(request, buffer_.begin());
+    ignores_interruptions_ = allows_inconsistent_dump_ && restart_count + 1 == kMaxRestartCount;
     on_restart();
   }
   return true;
@@ -51,6 +52,13 @@ bool RoutingRequest::send_request() {
 
 int RoutingRequest::receive_messages(mnl_cb_t callback, void* context) {
   const ssize_t size = recv(socket_.get(), buffer_.data(), buffer_.size(), 0);
+  if (ignores_interruptions_) {
+    auto remaining_size = static_cast<int>(size);
+    for (nlmsghdr* message = get_message(); mnl_nlmsg_ok(message, remaining_size);
+         message = mnl_nlmsg_next(message, &remaining_size)) {
+      message->nlmsg_flags &= ~NLM_F_DUMP_INTR;
+    }
+  }
   return size > 0 ? mnl_cb_run(buffer_.data(), size, 0, 0, callback, context) : MNL_CB_ERROR;
 }
 

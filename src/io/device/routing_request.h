@@ -44,6 +44,9 @@ class RoutingRequest {
   /// fails or `visit` returns false. A dump that a concurrent change interrupts starts again, after
   /// a call of `on_restart`.
   bool execute_dump(const Visitor& visit, const std::function<void()>& on_restart);
+  /// Makes the last attempt of execute_dump continue after concurrent changes. It can then omit
+  /// or repeat entries.
+  void allow_inconsistent_dump() { allows_inconsistent_dump_ = true; }
 
  private:
   bool attempt_dump(Visitor visit);
@@ -52,6 +55,8 @@ class RoutingRequest {
   int receive_messages(mnl_cb_t callback, void* context);
 
   int protocol_;
+  bool allows_inconsistent_dump_ = false;
+  bool ignores_interruptions_ = false;
   FileDescriptor socket_ = open_routing_socket(protocol_);
   std::vector<char> buffer_ = std::vector<char>(kBufferSize);
 };

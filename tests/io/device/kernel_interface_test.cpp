@@ -113,5 +113,31 @@ TEST_F(KernelInterfaceTest, DumpIsRepeatedIfAnInterfaceIsAddedDuringIt) {
   EXPECT_GE(indexes.size(), 105);
 }
 
+TEST_F(KernelInterfaceTest, DumpThatIsAlwaysInterruptedCompletesOnlyIfItMayBeInconsistent) {
+  std::string commands;
+  for (int index = 0; index < 50; ++index) {
+    commands += "link add type veth\n";
+  }
+  ASSERT_TRUE(test_namespace->run_ip_commands(commands));
+  std::set<int> indexes;
+  const auto add_index = [&](const nlmsghdr* link) {
+    if (indexes.empty()) {
+      EXPECT_TRUE(test_namespace->run_ip_commands("link add type veth\n"));
+    }
+    indexes.insert(get_body<ifinfomsg>(link).ifi_index);
+    return true;
+  };
+
+  for (const bool may_be_inconsistent : {false, true}) {
+    RoutingRequest request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{});
+    if (may_be_inconsistent) {
+      request.allow_inconsistent_dump();
+    }
+    indexes.clear();
+    EXPECT_EQ(request.execute_dump(add_index, [&] { indexes.clear(); }), may_be_inconsistent);
+  }
+  EXPECT_GE(indexes.size(), 103);
+}
+
 }  // namespace
 }  // namespace blocknat
