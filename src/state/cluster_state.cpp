@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "state/features.h"
+#include "state/member_addresses.h"
 #include "state/resources/resource_kind.h"
 
 namespace blocknat {
@@ -294,6 +295,7 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   leases_.revoke_all_blocks();
   incarnations_.clear();
   history_loss_.reset();
+  witness_marker_.set_keeps_addresses_bound(are_addresses_bound(witness_marker_));
   // The lost history may have had other witnesses.
   witness_marker_.set_settled(false);
   witness_marker_.clear_previous_witnesses();

@@ -65,7 +65,7 @@ std::string ClusterState::encode_snapshot(StateScope scope, bool includes_releas
   }
   snapshot.set_next_lease_id(next_lease_id_);
   *snapshot.mutable_border_membership() = border_membership_;
-  if (witness_marker_.has_position()) {
+  if (witness_marker_.has_position() || witness_marker_.keeps_addresses_bound()) {
     *snapshot.mutable_witness_marker() = witness_marker_;
   }
   *snapshot.mutable_leader() = leader_;

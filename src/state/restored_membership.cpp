@@ -45,4 +45,14 @@ void inherit_border_membership(const Revision& replaced_revision,
   resources.set_last_border_uid(last_uid);
 }
 
+void inherit_address_binding(const Revision& replaced_revision, bool were_bound,
+                             proto::Snapshot& backup) {
+  proto::WitnessMarker& marker = *backup.mutable_witness_marker();
+  // The RevokeAll that follows resets these two as well, but would keep their binding.
+  marker.set_settled(false);
+  marker.clear_previous_witnesses();
+  marker.set_keeps_addresses_bound(were_bound &&
+                                   !replaced_revision.is_before(from_proto(backup.revision())));
+}
+
 }  // namespace blocknat

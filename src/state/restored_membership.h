@@ -13,4 +13,10 @@ void inherit_border_membership(const Revision& replaced_revision,
                                const proto::BorderMembership& replaced_membership,
                                proto::Snapshot& backup);
 
+/// Binds the addresses of the members of `backup` if the state at `replaced_revision` had bound
+/// them (`were_bound`), unless that state is older. The backup's own marker does not count: its
+/// borders may never have run in this cluster.
+void inherit_address_binding(const Revision& replaced_revision, bool were_bound,
+                             proto::Snapshot& backup);
+
 }  // namespace blocknat

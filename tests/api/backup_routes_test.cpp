@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "api/administration/backup_file.h"
+#include "state/member_addresses.h"
 #include "state/restored_probations.h"
 #include "tests/controller/test_region.h"
 
@@ -37,6 +38,19 @@ class RestoreRouteTest : public testing::Test, store::StoreService {
         .value()
         .get_leases()
         .get_probation_duration(address);
+  }
+
+  /// Returns whether the log that `control_plane` gives to the store binds the members' addresses.
+  bool restores_bound_addresses(const controller::ControlPlane& control_plane) {
+    EXPECT_TRUE(accepts_restore(control_plane));
+    return are_addresses_bound(
+        ClusterState::decode_snapshot(restored_log_.value().checkpoint, StateScope::Full)
+            .value()
+            .get_witness_marker());
+  }
+
+  void save_backup(TestRegion& region) {
+    backup_ = encode_backup(region.get_leader().get_state(), 0);
   }
 
   /// Restarts a controller of `small_region` that then loads no log and hears no border.
@@ -132,6 +146,34 @@ TEST_F(RestoreRouteTest, ControllerThatStartsWithoutTheStateAwaitsABordersReport
   EXPECT_FALSE(accepts_restore(small_region.get_controller(1)));
   small_region.run_for(2s);
   EXPECT_TRUE(accepts_restore(small_region.get_controller(1)));
+}
+
+TEST_F(RestoreRouteTest, BindsAddressesOnlyIfTheReplacedStateHasBoundThem) {
+  EXPECT_TRUE(restores_bound_addresses(small_region.get_leader()));
+
+  TestRegion unbound_region{/*is_old_release=*/true};
+  unbound_region.log.epoch = unbound_region.log.forced_epoch = 9;
+  unbound_region.run_for(10s);
+  ASSERT_EQ(unbound_region.get_leader().get_state().get_revision().epoch, 9);
+  EXPECT_FALSE(restores_bound_addresses(unbound_region.get_leader()));
+
+  save_backup(unbound_region);
+  EXPECT_FALSE(restores_bound_addresses(small_region.get_leader())) << "the backup is newer";
+}
+
+TEST_F(RestoreRouteTest, EmptyControllerBindsAddressesOnlyIfABorderHasTheReplacedState) {
+  proto::BorderReport report = small_region.borders[0].report;
+  *report.mutable_border_membership() =
+      small_region.get_leader().get_state().get_border_membership();
+  for (std::size_t index = 0; index < 3; ++index) {
+    restart_without_state(index);
+  }
+  small_region.run_for(4s);
+  EXPECT_FALSE(restores_bound_addresses(small_region.get_controller(0)));
+
+  small_region.get_controller(0).handle_border_report(1, small_region.borders[0].name, report,
+                                                      small_region.get_time());
+  EXPECT_TRUE(restores_bound_addresses(small_region.get_controller(0)));
 }
 
 }  // namespace

@@ -12,6 +12,8 @@ constexpr std::uint32_t kProcessAddress = Ipv4Address(192, 168, 9, 9).get_value(
 
 class BorderAddressTest : public testing::Test, protected TestRegion {
  protected:
+  explicit BorderAddressTest(bool is_old_release = false) : TestRegion(is_old_release) {}
+
   void SetUp() override {
     manifest.set_prune(true);
     border_heard_hosts = {1, 2, 3, 4};
@@ -73,8 +75,31 @@ TEST_F(BorderAddressTest, DeletedMemberLeavesWhileAProcessAtAnotherAddressHasIts
   EXPECT_TRUE(run_until([&] { return is_member(); }, 5s));
 }
 
-TEST_F(BorderAddressTest, WrongAddressDoesNotBindAfterAForcedColdStart) {
+TEST_F(BorderAddressTest, AddressStaysBoundAfterForcedColdStarts) {
+  border.is_connected = false;
+  for (const std::uint64_t epoch : {9, 10}) {
+    log.epoch = log.forced_epoch = epoch;
+    run_for(10s);
+    ASSERT_FALSE(has_established_witnesses());
+
+    EXPECT_FALSE(declare_process_address()) << "epoch=" << epoch;
+  }
+}
+
+/// No witnesses are established before the nodes are upgraded.
+class FirstBorderAddressTest : public BorderAddressTest {
+ protected:
+  FirstBorderAddressTest() : BorderAddressTest(/*is_old_release=*/true) {}
+
+  void SetUp() override { ASSERT_FALSE(has_established_witnesses()); }
+};
+
+TEST_F(FirstBorderAddressTest, WrongAddressDoesNotBindAfterAForcedColdStart) {
   border.report.set_underlay_address(kProcessAddress);
+  border_heard_hosts = {1, 2, 3, 4};
+  old_nodes.clear();
+  run_for(2s);
+  ASSERT_TRUE(get_leader().get_state().get_witness_marker().has_position());
   log.epoch = log.forced_epoch = 9;
   run_for(10s);
   EXPECT_FALSE(has_established_witnesses());

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "controller/log/hash_chain.h"
 #include "io/clock.h"
+#include "state/member_addresses.h"
 #include "state/restored_membership.h"
 #include "state/restored_probations.h"
 
@@ -86,6 +87,12 @@ void restore_backup(const controller::ControlPlane& control_plane, store::StoreS
   }
   require_replaced_state(control_plane.get_cluster_status(), replaced_revision);
   inherit_border_membership(replaced_revision, membership, snapshot);
+  // A border does not report its marker, so a state that only borders have counts as bound.
+  const ClusterState& own_state = control_plane.get_state();
+  inherit_address_binding(replaced_revision,
+                          own_state.get_revision().epoch != replaced_revision.epoch ||
+                              are_addresses_bound(own_state.get_witness_marker()),
+                          snapshot);
   store::RestoredLog log{
       controller::describe_seed(backup.state.get_revision(), snapshot.border_membership()),
       snapshot.SerializeAsString()};
