@@ -29,7 +29,7 @@ In 420 s, 14.4 million failed, 1.5 million broke, and none was refused.
 Notices leave from a real-time thread, which starved the workers on the same CPUs, so they were late again. [N89](bug-N89-round-trip-counts-as-silence.md) limits only
 false silences, and failures shorter than 500 ms. The workers dropped their queues, and the agents had no backlog that would make them refuse flows.
 
-**Fix.** For 1 s after a border was itself unusable, other than at its start, it reports no peer that still answers, unless that peer has been unusable for 5 s.
+**Fix.** For 1 s after a late worker has made a border unusable, other than at its start, it reports no peer that still answers, unless that peer has been unusable for 5 s.
 
 16 borders on three CPUs, 750 agents on three others, and 8,000 new flows/s. A real-time loop took the borders' CPUs for 1 s, and traffic continued for about 20 s.
 
@@ -46,8 +46,13 @@ With 750 agents and an exchange every 8 s, 4,282 flows broke; with the fix, none
 
 **What remains.** The first stall at full size is unexplained. While a border's worker gets no CPU, it drops the packets of new and established flows alike.
 
-**Cost.** If both borders that probe a peer have just recovered, the notice that it has lost its router comes up to 1 s later, or 5 s while they keep failing. A running agent
-finds that by its own probes, but a host without its agent does not. Notices about a silent border are not delayed.
+**Wrong first version.** The delay followed any unusable period. Only the simulated uplink reports a late worker, so borders with a TUN device had the cost without the benefit.
+An independent tester, a model, made the uplinks of two borders flap while the third lost its own: a host with a paused agent lost replies for up to 3.4 s, against at most 1.2 s
+before it and 1.8 s now. The measurements above are from that version.
+
+**Cost.** If both borders that probe a peer have just had a late worker, the notice that it has lost its router comes up to 1 s later, or 5 s while they keep failing. A running agent
+finds that by its own probes. Notices about a silent border are not delayed.
 
 **Tests.** In `PathMonitorTest`, `OverloadOfEveryBorderCausesFewNotices` (10,556 broadcasts without the fix) and `RecoveryFromAStallOfEveryBorderCausesNoNotice` (240).
-`OverloadedBorderReportsADeadPeerAtOnceAndAnUnusableOneAfter5Seconds` and `BorderThatHasJustStartedReportsAnUnusablePeerAtOnce` bound the delay.
+`OverloadedBorderReportsADeadPeerAtOnceAndAnUnusableOneAfter5Seconds`, `BorderThatHasJustStartedReportsAnUnusablePeerAtOnce` and
+`BorderWhoseUplinkHasReturnedReportsAnUnusablePeerAtOnce` bound the delay.

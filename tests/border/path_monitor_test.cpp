@@ -395,6 +395,19 @@ TEST_F(PathMonitorTest, BorderThatHasJustStartedReportsAnUnusablePeerAtOnce) {
   EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
 }
 
+TEST_F(PathMonitorTest, BorderWhoseUplinkHasReturnedReportsAnUnusablePeerAtOnce) {
+  start_borders(2);
+  Border& border = borders_[0];
+  for (const auto condition : {BorderCondition::UplinkDown, BorderCondition::Healthy}) {
+    border.config.condition = condition;
+    border.monitor.set_config(border.config, time_);
+    run_for(100ms);
+  }
+  borders_[1].monitor.set_router_late(true);
+  run_for(10ms);
+  EXPECT_THAT(list_avoided_borders(), ElementsAre(1));
+}
+
 TEST_F(PathMonitorTest, RoundTripOf60MillisecondsIsNoSilence) {
   delay_ = 30ms;
   start_borders(16);

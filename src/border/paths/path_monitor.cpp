@@ -26,8 +26,8 @@ constexpr Duration kMinNoticeLifetime = 500ms;
 /// A notice costs a datagram and a wake-up per host. Beyond this rate, a notice is left to expire
 /// instead of being revoked, so a flapping peer causes no more notices than a dead one.
 constexpr TokenRate kRevocationRate{.token_interval = 5s, .burst_duration = 4 * 5s};
-/// A border that was unusable this recently may share an overload with its unusable peers. Its
-/// notices would take the CPU from its workers, and so sustain that overload.
+/// A border that was overloaded this recently may share that overload with its unusable peers. Its
+/// notices would take the CPU from its workers, and so sustain it.
 constexpr Duration kMinUsableDuration = 1s;
 /// It still reports a peer that has been unusable for this long.
 constexpr Duration kMaxNoticeDelay = 5s;
@@ -140,8 +140,10 @@ void PathMonitor::handle_timeout(MonotonicTime current_time) {
   const std::vector<Peer*> references = select_references();
   update_claim(references, current_time);
   has_been_usable_ |= get_status().is_usable;
-  if (has_been_usable_ && !get_status().is_usable) {
-    last_unusable_time_ = current_time;
+  is_overloaded_ =
+      has_been_usable_ && !get_status().is_usable && (is_overloaded_ || is_router_late_);
+  if (is_overloaded_) {
+    last_overload_time_ = current_time;
   }
   report_.condition = BorderCondition::Healthy;
   if (is_withdrawn_) {
@@ -238,7 +240,7 @@ void PathMonitor::update_notices(Peer& peer, MonotonicTime current_time) {
       (peer.first_notice_time && current_time < peer.next_notice_time)) {
     return;
   }
-  if (!peer.is_silent && current_time < last_unusable_time_ + kMinUsableDuration &&
+  if (!peer.is_silent && current_time < last_overload_time_ + kMinUsableDuration &&
       current_time < *peer.failure_time + kMaxNoticeDelay) {
     return;
   }

@@ -144,8 +144,9 @@ class PathMonitor {
   bool claims_loss_ = false;
   bool is_withdrawn_ = false;
   bool has_been_usable_ = false;
-  /// Excludes the start, which is no sign of overload.
-  MonotonicTime last_unusable_time_ = MonotonicTime::min();
+  /// From a late worker until the border is usable again. Excludes the start.
+  bool is_overloaded_ = false;
+  MonotonicTime last_overload_time_ = MonotonicTime::min();
   /// A claim lasts at least this long. It grows if the loss returns with the traffic.
   Duration hold_down_{};
   MonotonicTime claim_change_time_ = MonotonicTime::min();
