@@ -122,7 +122,8 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
       !flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
     return false;
   }
-  count_record(flow, control.state == FlowState::Held ? transfer_hold(context, range) : range);
+  const bool is_hold = control.state == FlowState::Held || control.state == FlowState::Foreign;
+  count_record(flow, is_hold ? transfer_hold(context, range) : range);
   record_expiry(flow.protocol, control);
   return true;
 }

@@ -64,8 +64,8 @@ class Sweep {
                                           const OwnedRange* range) const;
   bool has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
                    const Settings& settings);
-  /// Moves a Held record from a revoked lease to the VM's new lease of its port, if there is one.
-  /// Returns the range that has the record afterwards.
+  /// Moves a Held or Foreign record from a revoked lease to the VM's new lease of its port, if
+  /// there is one, so that its peer's packets restart the hold. Returns the record's range.
   OwnedRange* transfer_hold(flow::Context& context, OwnedRange* range);
   void count_record(const flow::Flow& flow, OwnedRange* range);
   void record_expiry(IpProtocol protocol, flow::Control control);

@@ -33,6 +33,16 @@ class ReissuedBlockTest : public TranslatorTest {
     }
   }
 
+  void expect_stream_keeps_its_tuple() {
+    for (Duration elapsed{}; elapsed < 600s; elapsed += 10s) {
+      EXPECT_FALSE(send_inbound(make_udp_packet(kServer, old_endpoints.front())));
+      advance_time(10s);
+    }
+
+    EXPECT_EQ(open_udp_flows(vm, 64).size(), 63U);
+    EXPECT_FALSE(send_inbound(make_udp_packet(kServer, old_endpoints.front())));
+  }
+
   LeaseConfig lease = grant_blocks(1);
   std::vector<Endpoint> old_endpoints;
 };
@@ -63,13 +73,13 @@ TEST_F(ReissuedBlockTest, GuestFromAfterTheReissueGetsNoHeldTuple) {
 TEST_F(ReissuedBlockTest, StreamOfAnIntermediateHolderStaysForeign) {
   lease.needs_probation = true;
   reissue_block();
-  for (Duration elapsed{}; elapsed < 600s; elapsed += 10s) {
-    EXPECT_FALSE(send_inbound(make_udp_packet(kServer, old_endpoints.front())));
-    advance_time(10s);
-  }
+  expect_stream_keeps_its_tuple();
+}
 
-  EXPECT_EQ(open_udp_flows(vm, 64).size(), 63U);
-  EXPECT_FALSE(send_inbound(make_udp_packet(kServer, old_endpoints.front())));
+TEST_F(ReissuedBlockTest, StreamOfAPreviousGuestRenewsItsHold) {
+  replace_guest();
+  reissue_block();
+  expect_stream_keeps_its_tuple();
 }
 
 TEST_F(ReissuedBlockTest, NewLeaseIsReleasedOnlyAfterTheOldHolds) {
