@@ -16,3 +16,4 @@ Requesting further blocks in place of the withdrawn ones was rejected: it fails 
 **Cost.** None. A lease that an earlier version's agent has withdrawn stays so until its release.
 
 **Tests.** `AddressRollbackTest`. Three of its five tests fail without the fix. The others check that a fenced or released lease stays unused.
+`test_vm_uses_its_block_again_after_the_rollback_of_an_address_removal` runs the rollback on a cluster.
