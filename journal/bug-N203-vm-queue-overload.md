@@ -8,4 +8,6 @@ refused, while that VM's established flow lost about 70% of its packets. They we
 **Not fixed**, and no fix was built. The shedder limits the whole host, so one guest's backlog would refuse its neighbours' connections, which work today. A refusal also
 costs about as much as a new flow, so the queue would probably still overflow. `max_connection_rate_per_vm` has the same cost.
 
+**Cost.** None, as nothing has changed.
+
 **Test.** `test_new_flows_that_overflow_their_vms_queue_are_refused`, an expected failure that depends on the machine's speed.

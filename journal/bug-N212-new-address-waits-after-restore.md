@@ -8,4 +8,6 @@ backup lacked, stayed `pending` for the 130 s of the run, and all its connection
 **Not fixed**, and no fix was built. The lost part of the history may have given the new address to any gateway, so the longest known timeout is the only safe bound for UDP and ICMP (P1).
 TCP could start after the fence and `reuse_delay`, if the assignment carried the remaining quarantine as a probation. That needs a new field in the log, which every controller must understand.
 
+**Cost.** None, as nothing has changed.
+
 **Test.** `test_other_tenants_timeout_delays_no_new_address_after_a_restore`, an expected failure. It passes if the other gateway has short timeouts.
