@@ -239,7 +239,9 @@ bool InterfaceReconciler::keeps_guest(const VmState& state, const Binding& bindi
 
 void InterfaceReconciler::update_underlay_links(const LinkTable& links) {
   underlay_indexes_ = list_underlay_links(underlay_address_, links);
-  underlay_interface_name_ = find_interface(underlay_address_).value_or("");
+  // A routed host may copy its address to each guest's device as a /32.
+  underlay_interface_name_ =
+      find_interface(underlay_address_, /*max_prefix_length=*/31).value_or("");
 }
 
 Result<const Link*> InterfaceReconciler::find_usable_link(const proto::Vm& vm,

@@ -142,7 +142,7 @@ class InterfaceReconciler {
 
   Ipv4Address underlay_address_;
   unsigned vm_mtu_;
-  /// As of the current pass: list_underlay_links, and the interface that has `underlay_address_`.
+  /// As of the current pass: list_underlay_links, and the interface on the underlay's subnet.
   std::vector<unsigned> underlay_indexes_;
   std::string underlay_interface_name_;
   std::map<VmId, VmState> vms_;

@@ -139,7 +139,7 @@ Result<FileDescriptor> open_packet_socket(unsigned interface_index, std::uint16_
   return descriptor;
 }
 
-Result<std::string> find_interface(Ipv4Address address) {
+Result<std::string> find_interface(Ipv4Address address, unsigned max_prefix_length) {
   // getifaddrs has only an address's label, which need not be its interface's name.
   unsigned interface_index = 0;
   const auto visit_address = [&](const nlmsghdr* message) {
@@ -151,7 +151,8 @@ Result<std::string> find_interface(Ipv4Address address) {
     // Every address in the loopback interface's prefix is local.
     const unsigned host_bit_count =
         entry.ifa_index == kLoopbackIndex ? 32 - entry.ifa_prefixlen : 0;
-    if (interface_index == 0 && difference >> host_bit_count == 0) {
+    if (interface_index == 0 && difference >> host_bit_count == 0 &&
+        entry.ifa_prefixlen <= max_prefix_length) {
       interface_index = entry.ifa_index;
     }
     return true;

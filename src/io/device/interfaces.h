@@ -37,8 +37,9 @@ Result<FileDescriptor> open_packet_socket(unsigned interface_index, std::uint16_
 /// Sets the filter of open_packet_socket, which keeps the kernel from copying east-west traffic.
 bool attach_gateway_filter(const FileDescriptor& descriptor, const MacAddress& mac_address);
 
-/// Returns the name of the interface that has the local `address`.
-Result<std::string> find_interface(Ipv4Address address);
+/// Returns the name of the first interface that has the local `address`, with a prefix of at most
+/// `max_prefix_length` bits.
+Result<std::string> find_interface(Ipv4Address address, unsigned max_prefix_length = 32);
 
 Result<unsigned> query_interface_mtu(const std::string& name);
 

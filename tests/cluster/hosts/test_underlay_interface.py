@@ -2,7 +2,7 @@
 
 import json
 
-from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, start_region, wait_for_guest
+from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import wait_until
 
 pytestmark = list(FAST_PATH_MODES[0].marks)
@@ -27,3 +27,22 @@ def test_vm_on_the_underlay_device_is_refused_and_replies_stay_in_the_kernel(cre
     flow = UdpFlow.open(cluster, "web")
     wait_until(lambda: flow.passes_both()
                and cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="inbound"), timeout=60)
+
+
+def test_vm_whose_interface_has_a_copy_of_the_underlay_address_stays_attached(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    for name, address, interface in ("web", "10.0.0.5", "port0"), ("other", "10.0.0.6", "port1"):
+        declare_vm(cluster, name, address, interface)
+        wait_for_guest(cluster, name)
+    host_address = cluster.get_nodes()["host-0"]["address"]
+    log_path = cluster.log_directory / "host-0.log"
+    log_offset = len(log_path.read_text())
+
+    # The error of port1 shows that the agent has examined the interfaces while only port0 had the address.
+    run_ip_commands(cluster, "host-0", f"address add {host_address}/32 dev port0",
+                    f"address delete {host_address}/16 dev eth0", "link set port1 down", "link set port1 name renamed")
+    wait_until(lambda: "vm=other waits for its interface" in log_path.read_text()[log_offset:], timeout=60)
+    run_ip_commands(cluster, "host-0", f"address add {host_address}/16 dev eth0")
+
+    wait_for_guest(cluster, "web")
+    assert "vm=web waits for its interface" not in log_path.read_text()[log_offset:]
