@@ -9,6 +9,6 @@ some border forwards. Once a border answers, the next heartbeat carries new stat
 
 **Rejected.** `reaches_forwarding_border` is false for agents that lack the field, and after a stall of 3 s. The borders' lists of the hosts that they hear would miss a loss toward the host.
 
-**Cost.** The alert takes 10 to 20 s, and older agents never cause it. It can outlast a restart of the agent by 5 s. `status` reads one field of each host's statistics.
+**Cost.** The alert takes 10 to 20 s, and older agents never cause it. It can outlast a restart of the agent by 5 s, and appears for about a second when the first border returns after all have failed. `status` reads one field of each host's statistics.
 
 **Tests.** `test_status_names_a_host_that_reaches_no_border` fails without the fix. `IdleHostLacksABorderOnlyWhileAllStaySilent` and `HostIsNamedOnlyWhileItReportsThatItLacksAForwardingBorder` cover false alerts.

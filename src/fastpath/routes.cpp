@@ -87,8 +87,9 @@ std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> addre
   RoutingRequest(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET})
       .execute_dump(
           [&](const nlmsghdr* message) {
-            if (!address || read_number(find_attribute<ifaddrmsg>(message, IFA_LOCAL)) ==
-                                to_wire(*address).raw) {
+            if (!address || (get_body<ifaddrmsg>(message).ifa_prefixlen < 32 &&
+                             read_number(find_attribute<ifaddrmsg>(message, IFA_LOCAL)) ==
+                                 to_wire(*address).raw)) {
               indexes.push_back(get_body<ifaddrmsg>(message).ifa_index);
             }
             return true;

@@ -26,6 +26,7 @@ inline BigEndian<std::uint16_t> to_wire(std::uint16_t port) {
 bool is_ethernet(unsigned interface_index);
 
 /// Returns the Ethernet interfaces that have an IPv4 address, or that have `address` if it is set.
+/// `address` as a /32 does not count, because a routed host may copy it to each guest's device.
 std::vector<unsigned> list_addressed_interfaces(std::optional<Ipv4Address> address = std::nullopt);
 
 struct RouteQuery {

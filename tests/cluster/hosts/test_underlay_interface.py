@@ -46,3 +46,19 @@ def test_vm_whose_interface_has_a_copy_of_the_underlay_address_stays_attached(cr
 
     wait_for_guest(cluster, "web")
     assert "vm=web waits for its interface" not in log_path.read_text()[log_offset:]
+
+
+def test_vm_whose_interface_has_a_copy_of_the_underlay_address_keeps_its_fast_path(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    declare_vm(cluster, "web", "10.0.0.5", "port0")
+    wait_for_guest(cluster, "web")
+    run_ip_commands(cluster, "host-0", f"address add {cluster.get_nodes()['host-0']['address']}/32 dev port0")
+    cluster.run_cli("dev", "power-off", "host-0")
+    cluster.run_cli("dev", "start", "host-0")
+    wait_for_guest(cluster, "web")
+
+    flow = UdpFlow.open(cluster, "web")
+    wait_until(lambda: flow.passes_both() and all(
+        cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction=direction)
+        for direction in ("inbound", "outbound")), timeout=60)
+    assert "path=gateway_port" not in (cluster.log_directory / "host-0.log").read_text()
