@@ -46,8 +46,7 @@ Status check_fast_path(const Configuration& configuration) {
     return {};
   }
   return fastpath::Attachments::check_kernel_support()
-      .and_then(fastpath::PinDirectory::create_private)
-      .and_then(fastpath::AgentMapSet::open)
+      .and_then([] { return fastpath::AgentMapSet::open(/*pins=*/std::nullopt); })
       .and_then(fastpath::AgentFastPath::load_programs)
       .map([](const fastpath::BpfObject& /*programs*/) {})
       .map_error([](const Error& error) { return Error{"--fast-path on: " + error.message}; });

@@ -24,7 +24,7 @@ MapDefinition define_per_cpu_value() {
 
 }  // namespace
 
-Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
+Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
   BLOCKNAT_ASSIGN_OR_RETURN(table,
                             BpfMap::create(PinnedRegions::define_array(1, sizeof(flow::Bucket))));
   const std::initializer_list<std::tuple<const char*, BpfMap AgentMapSet::*, MapDefinition>> rows{
@@ -55,7 +55,8 @@ Result<AgentMapSet> AgentMapSet::open(const PinDirectory& pins) {
   for (auto [name, member, definition] : rows) {
     definition.name = name;
     BLOCKNAT_ASSIGN_OR_RETURN(
-        map, BpfMap::open_or_create(pins, kPinPrefix + std::string(name), definition));
+        map, pins ? BpfMap::open_or_create(*pins, kPinPrefix + std::string(name), definition)
+                  : BpfMap::create(definition));
     maps.descriptors[name] = map.get_descriptor();
     maps.*member = std::move(map);
   }

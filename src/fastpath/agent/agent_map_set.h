@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "fastpath/bpf/agent_maps.h"
 #include "fastpath/bpf_map.h"
@@ -11,8 +12,8 @@ namespace blocknat::fastpath {
 struct AgentMapSet {
   static constexpr const char* kPinPrefix = "map-";
 
-  /// Creates the maps that `pins` lacks.
-  static Result<AgentMapSet> open(const PinDirectory& pins);
+  /// Creates the maps that `pins` lacks. Without `pins`, every map is new and ends with the result.
+  static Result<AgentMapSet> open(const std::optional<PinDirectory>& pins);
 
   /// Keyed by the maps' names in the programs.
   std::map<std::string, int> descriptors;

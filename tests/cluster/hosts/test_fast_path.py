@@ -345,22 +345,35 @@ def test_reload_turns_the_fast_path_off_and_on_without_loss(start_cluster, tmp_p
             wait_until(lambda: cluster.get_metric("host-0", packet_metric, direction="outbound") > initial_count + 100)
 
 
-def test_reload_fails_if_a_required_fast_path_cannot_load(start_cluster, tmp_path):
+def reload_with_bounding_set(start_cluster, directory, bounding_set):
+    """Returns the result of a reload under `--fast-path on`, after which the fast path and a flow must continue."""
     for name in ("blocknat-controller", "blocknat-border", "blocknat-agent"):
-        (tmp_path / name).symlink_to(BINARY_DIRECTORY / name)
-    cluster = start_cluster("--agent-argument=--fast-path=on", program=shutil.copy(BLOCKNAT, tmp_path))
+        (directory / name).symlink_to(BINARY_DIRECTORY / name)
+    cluster = start_cluster("--agent-argument=--fast-path=on", program=shutil.copy(BLOCKNAT, directory))
     flow = UdpFlow(cluster)
-    agent_path = tmp_path / "blocknat-agent"
+    agent_path = directory / "blocknat-agent"
     agent_path.unlink()
     agent_path.write_text(
-        f'#!/bin/sh\nexec setpriv --bounding-set=-bpf,-sys_admin {BINARY_DIRECTORY}/blocknat-agent "$@"\n')
+        f'#!/bin/sh\nexec setpriv --bounding-set={bounding_set} {BINARY_DIRECTORY}/blocknat-agent "$@"\n')
     agent_path.chmod(0o755)
 
     result = cluster.run_cli("host", "reload", "host-0", check=False)
 
-    assert result.returncode == 1 and "--check exited" in result.stderr
     assert cluster.get_metric("host-0", "blocknat_fast_path_enabled") == 1
     assert flow.count_open_directions() == 2
+    return result
+
+
+def test_reload_fails_if_a_required_fast_path_cannot_load(start_cluster, tmp_path):
+    result = reload_with_bounding_set(start_cluster, tmp_path, "-bpf,-sys_admin")
+
+    assert result.returncode == 1 and "--check exited" in result.stderr
+
+
+def test_reload_with_a_required_fast_path_needs_no_sys_admin(start_cluster, tmp_path):
+    result = reload_with_bounding_set(start_cluster, tmp_path, "-sys_admin")
+
+    assert result.returncode == 0, result.stderr
 
 
 def test_agent_discards_the_packets_that_were_queued_during_a_pause(start_cluster):
