@@ -18,6 +18,7 @@ Independent testers, who are models, listed the limits of 3ece287's manual as L1
 | L20 | Packets that need the agent | Open as N25. |
 | L24, L25, L26, L33 | Saturation and stalls | Inherent at saturation. Narrowed by O09, O20 and N157, and open as N159 for the kernel path. |
 | L30, L31 | Sharing and reclaiming ports | Open as N124 and H05. A live flow is never evicted (S10). |
-| L11, L12, L29 | Reissued floors, late publication, probation | Kept, with no attempt: each either is safe as it is, or buys safety with availability. |
+| L11 | Reissued floors | Kept, but not safe between the guests of one VM. [N229](bug-N229-previous-guest-holds.md) is fixed. [N230](bug-N230-reissued-block-after-reboot.md), after a reboot, is open: a probation at the change of guest was built, and covered only some cases. |
+| L12, L29 | Late publication, probation | Kept, with no attempt: each either is safe as it is, or buys safety with availability. |
 | L4, L23, L36 | Unauthenticated tunnel, slow failover under congestion, refusals during the upgrade from 0.1.0 | Kept, with no attempt. They are choices, and ending them needs new mechanisms. |
 | L34, L35 | Missing measurements at full size | See [N156](bug-N156-overloaded-vm-worker.md). The region's peak rate is not reached. |
