@@ -292,6 +292,25 @@ TEST_F(FullWholeBlockPoolTest, VmThatReleasesItsBlockGetsASliceBeforeNewVms) {
   EXPECT_EQ(list_active_leases(7).front().vm_ids_size(), 4);
 }
 
+TEST_F(FullWholeBlockPoolTest, VmThatReleasesItsBlockGetsASliceBeforeOlderVms) {
+  proto::ApplyRequest request;
+  proto::Gateway& gateway = *request.add_gateways() = *manifest.gateways().rbegin();
+  gateway.add_addresses(Ipv4Address(203, 0, 113, 4).get_value());
+  ASSERT_TRUE(apply_request(request).has_value());
+  add_vms(63);
+  request_blocks();
+  // The 63 older VMs lose their blocks.
+  gateway.mutable_addresses()->erase(gateway.addresses().begin());
+  ASSERT_TRUE(apply_request(request).has_value());
+  request_blocks();
+  ASSERT_TRUE(list_active_leases(0).empty());
+
+  agents[0].report.add_released_leases()->set_lease_id(list_active_leases(100).at(0).lease_id());
+  run_for(150ms);
+  ASSERT_EQ(list_active_leases(100).size(), 1);
+  EXPECT_EQ(list_active_leases(100).front().vm_ids_size(), 8);
+}
+
 TEST_F(FullWholeBlockPoolTest, ReissuedFloorBlockIsNotRecalled) {
   reboot_host();
   request_blocks();

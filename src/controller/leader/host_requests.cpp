@@ -33,6 +33,29 @@ BlockAllocator make_allocator(const ClusterState& state, const Pool& pool, HostI
   return {state, pool, host_id, VmId(demand.vm_id())};
 }
 
+/// Returns the report's demands, first those of the VMs that release a block into their pool.
+/// Otherwise other VMs could get all slices of a floor block, and its owner none.
+std::vector<const proto::BlockDemand*> order_demands(const ClusterState& state, HostId host_id,
+                                                     const proto::AgentReport& report) {
+  std::set<VmId> releasing_vm_ids;
+  for (const proto::ReleasedLease& lease : report.released_leases()) {
+    const HostBlock* block = find_released_block(state.get_leases(), host_id, lease);
+    if (block != nullptr && block->vm_id.is_valid() && block->state == BlockState::Leased &&
+        state.get_address_use(block->key.address) == AddressUse::Active) {
+      releasing_vm_ids.insert(block->vm_id);
+    }
+  }
+  std::vector<const proto::BlockDemand*> demands;
+  for (const bool is_releasing : {true, false}) {
+    for (const proto::BlockDemand& demand : report.demands()) {
+      if (releasing_vm_ids.contains(VmId(demand.vm_id())) == is_releasing) {
+        demands.push_back(&demand);
+      }
+    }
+  }
+  return demands;
+}
+
 void plan_registration(EntryBuilder& builder, HostId host_id, const proto::AgentReport& report) {
   const Incarnation incarnation = builder.get_state().get_incarnation(host_id);
   if (!can_register(incarnation, report)) {
@@ -121,13 +144,13 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
         *extract.add_released_leases() = lease;
       }
     }
-    for (const proto::BlockDemand& demand : report.demands()) {
-      const Pool& pool = views.get_pool(GatewayId(demand.gateway_id()));
-      const BlockAllocator allocator = make_allocator(revealed_state, pool, host_id, demand);
+    for (const proto::BlockDemand* demand : order_demands(revealed_state, host_id, report)) {
+      const Pool& pool = views.get_pool(GatewayId(demand->gateway_id()));
+      const BlockAllocator allocator = make_allocator(revealed_state, pool, host_id, *demand);
       if (extract.demands_size() < kMaxDemandsPerRequest &&
-          (!extract.released_leases().empty() || allocator.can_grant_toward(demand))) {
+          (!extract.released_leases().empty() || allocator.can_grant_toward(*demand))) {
         // The leader's own pools have no claims.
-        *extract.add_demands() = allocator.limit_demand(demand);
+        *extract.add_demands() = allocator.limit_demand(*demand);
       }
     }
   }
