@@ -39,14 +39,18 @@ def fill_pool(cluster, floor, local_vms):
     wait_until_connected(cluster, local_vms[0]["name"])
 
 
+def close_pairs(pairs):
+    for pair in pairs:
+        for end in pair:
+            end.close()
+
+
 def assert_opens_connections(cluster, vm_name, expected_count):
     server, pairs = TcpServer(cluster), []
     deadline = time.monotonic() + GRANT_TIMEOUT
     while len(pairs) < expected_count and time.monotonic() < deadline:
         pairs += server.open_pairs(vm_name, expected_count - len(pairs))
-    for pair in pairs:
-        for end in pair:
-            end.close()
+    close_pairs(pairs)
     assert_fixed(len(pairs) == expected_count, f"{vm_name} opened {len(pairs)} of {expected_count} connections")
 
 
@@ -119,3 +123,36 @@ def test_whole_blocks_replace_slices_once_addresses_are_added(sliced_cluster):
     expected_owners = sorted([vm["name"]] for vm in declare_leasing_vms(120))
     wait_until(lambda: sorted(lease["vms"] for lease in list_leases(sliced_cluster)) == expected_owners, timeout=90,
                description="one whole block for each VM")
+
+
+@mark_known_bug("N235", "a new VM gets no port while every owner of a whole block has a flow")
+def test_vm_added_to_a_pool_whose_owners_all_have_flows_gets_a_slice(sliced_cluster):
+    names = [f"vm-{index}" for index in range(63)]
+    sliced_cluster.apply_manifest(gateways=[declare_shop(min_ports_per_vm=1024)], vms=declare_vms(names, "shop"))
+    server, pairs = TcpServer(sliced_cluster), []
+    for name in names:
+        wait_until_connected(sliced_cluster, name)
+        pairs += server.open_pairs(name)
+    assert len(pairs) == len(list_leases(sliced_cluster)) == 63
+
+    sliced_cluster.apply_manifest(vms=[declare_vm("web", "shop", address="10.0.0.98")])
+
+    wait_until(lambda: sliced_cluster.run_in("web", "true", check=False).returncode == 0, description="the namespace")
+    try:
+        assert_opens_connections(sliced_cluster, "web", 1)
+    finally:
+        close_pairs(pairs)
+
+
+@mark_known_bug("N234", "a drain stops new flows on slices that the other addresses cannot replace")
+def test_slice_on_a_draining_address_takes_flows_while_the_other_address_is_full(sliced_cluster):
+    gateway = declare_shop(min_ports_per_vm=256)
+    sliced_cluster.apply_manifest(gateways=[gateway], vms=declare_leasing_vms(252))
+    wait_until(lambda: len(list_leases(sliced_cluster)) == 63, description="a quarter of a block for each VM")
+    sliced_cluster.apply_manifest(gateways=[gateway | {"addresses": ["203.0.113.1", "203.0.113.2"]}],
+                                  vms=[declare_vm("web", "shop")])
+    wait_until_connected(sliced_cluster, "web")
+
+    sliced_cluster.run_cli("address", "drain", "203.0.113.2", "--wait")
+
+    assert_opens_connections(sliced_cluster, "web", 1)
