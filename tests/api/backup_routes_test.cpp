@@ -129,6 +129,27 @@ TEST_F(RestoreRouteTest, ControllerWithoutTheStateDefersToAPeerThatHasIt) {
   EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
 }
 
+TEST_F(RestoreRouteTest, ControllerWithAStaleBordersStateDefersToAPeer) {
+  proto::BorderReport report = small_region.borders[0].report;
+  *report.mutable_border_membership() =
+      small_region.get_leader().get_state().get_border_membership();
+  restart_without_state(0);
+  restart_without_state(1);
+  small_region.run_for(10s);
+  const Revision peer_revision = small_region.get_controller(2).get_state().get_revision();
+  controller::ControllerCore& controller = small_region.get_controller(0);
+  for (const std::uint64_t lag : {1, 0}) {
+    report.set_report_sequence(report.report_sequence() + 1);
+    *report.mutable_applied_revision() = to_proto(peer_revision);
+    report.mutable_applied_revision()->set_sequence(peer_revision.sequence - lag);
+    controller.handle_border_report(1, small_region.borders[0].name, report,
+                                    small_region.get_time());
+
+    EXPECT_EQ(accepts_restore(controller), lag == 0) << "lag=" << lag;
+  }
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(2)));
+}
+
 TEST_F(RestoreRouteTest, ControllerThatStartsWithoutTheStateAwaitsABordersReport) {
   proto::BorderReport report = small_region.borders[0].report;
   *report.mutable_border_membership() =

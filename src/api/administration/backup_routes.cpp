@@ -47,13 +47,14 @@ void override_store(store::StoreService& store, std::optional<store::RestoredLog
   });
 }
 
-/// Throws if another node may have a state of a later epoch than `replaced_revision`, whose
-/// timeouts and border members a restore must keep (P1). The client then retries, and the
-/// controller with the latest epoch accepts.
+/// Throws if this controller lacks the latest epoch, and another node may have a later state than
+/// `replaced_revision`, whose timeouts and border members a restore must keep (P1). The client then
+/// retries, and the controller with the latest epoch accepts.
 void require_replaced_state(const controller::ClusterStatus& status,
                             const Revision& replaced_revision) {
   for (const controller::ControllerStatus& other : status.controllers) {
-    if (other.is_reachable && other.revealed_revision.epoch > replaced_revision.epoch) {
+    if (other.is_reachable && other.revealed_revision.epoch > status.revealed_revision.epoch &&
+        replaced_revision.is_before(other.revealed_revision)) {
       throw ApiError(ErrorCode::Unavailable,
                      "controller {} lacks the state that the restore replaces; send it to {}",
                      status.name, other.name);
