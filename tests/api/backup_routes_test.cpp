@@ -162,10 +162,11 @@ TEST_F(RestoreRouteTest, ControllerThatStartsWithoutTheStateAwaitsABordersReport
 
   small_region.get_controller(0).handle_border_report(1, small_region.borders[0].name, report,
                                                       small_region.get_time());
-  EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(0))) << "that border may be stale";
 
   EXPECT_FALSE(accepts_restore(small_region.get_controller(1)));
   small_region.run_for(2s);
+  EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
   EXPECT_TRUE(accepts_restore(small_region.get_controller(1)));
 }
 

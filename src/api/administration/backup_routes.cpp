@@ -60,7 +60,8 @@ void require_replaced_state(const controller::ClusterStatus& status,
                      status.name, other.name);
     }
   }
-  if (replaced_revision == Revision() && status.uptime < kFirstReportTimeout) {
+  // The first border that reports may be stale.
+  if (status.revealed_revision == Revision() && status.uptime < kFirstReportTimeout) {
     throw ApiError(ErrorCode::Unavailable,
                    "controller {} has just started, and awaits the state of the other nodes",
                    status.name);
