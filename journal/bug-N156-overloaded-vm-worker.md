@@ -42,13 +42,24 @@ false silences, and failures shorter than 500 ms. The workers dropped their queu
 The last two columns are from one run each. With 1,200 agents, the probers took 2.69 of the three CPUs until the run ended, and 34,356 connections failed; with the fix, none.
 With 750 agents and an exchange every 8 s, 4,282 flows broke; with the fix, none. Those are single runs too.
 
+**At full size** with the fix, the original workload passed its one run on the idle machine: 21 million flows in 420 s, and none refused, failed or broken. That included a forced
+stall of 1 s on six CPUs, after which the full rate returned within 1 s. The longest reply gap was 1.6 s.
+
+The brief's three failures also passed one run each:
+
+| Failure | Scenario | Result |
+| --- | --- | --- |
+| Exhaustion | `crawler.yaml`, 400 VMs on two addresses | No refusal |
+| Reassignment | `reassignment-after-revocation.yaml` with the hosts, borders and leases of `resync-full.yaml`, and a `host_timeout` of 6 s | No violation or refusal; convergence 1.0 s |
+| Resync | `resync-full.yaml`, 3,000 hosts and 540,000 leases | Reply gap 0.6 s, convergence 1.8 s |
+
 **Wrong guesses.** The run that collapsed was pinned to CPUs, like the one that passed: it has four VM workers. The agents' probes fall during the overload.
 
 **What remains.** The first stall at full size is unexplained. While a border's worker gets no CPU, it drops the packets of new and established flows alike.
 
 **Wrong first version.** The delay followed any unusable period. Only the simulated uplink reports a late worker, so borders with a TUN device had the cost without the benefit.
 An independent tester, a model, made the uplinks of two borders flap while the third lost its own: a host with a paused agent lost replies for up to 3.4 s, against at most 1.2 s
-before it and 1.8 s now. The measurements above are from that version.
+before it and 1.8 s now. The runs with 750 and 1,200 agents are from that version.
 
 **Cost.** If both borders that probe a peer have just had a late worker, the notice that it has lost its router comes up to 1 s later, or 5 s while they keep failing. A running agent
 finds that by its own probes. Notices about a silent border are not delayed.

@@ -18,3 +18,8 @@ The review found two bugs, [N198](bug-N198-no-standby-border.md) and [N201](bug-
 | Requests in an IFB after the close | It needs the NAT behind a shaped IFB, which the agent now refuses (N109). | It fails without both that refusal and the check for a closed TAP. The test of the next process fails without the refusal. | Correct, but the refusal masks the check for a closed TAP. |
 | The qdisc of a closed TAP | It needs the NAT behind a qdisc, which the agent now refuses (N106). | No query of the link: 4 of 7 runs fail. In the others, Linux handled the carrier in time. | Correct. |
 | Border priority, only replies | Passed 60 runs of 60. Its one recorded failure, a host with only the border that was cut off, is what N198 causes. | N198, which the new form misses. | It hid a fault. N198 has its own test. The requests stay out, since that failure did not recur and its cause is an inference. |
+
+## An audit beside other clusters
+
+One full test run failed in `stopped_agents-off`, on a machine that also ran other clusters. The audit recorded that the kernel's routing lock, which all namespaces share, was held for
+11 s, and a restarted agent attached its VMs when it was free. The holder is unknown. The audit was not changed.
