@@ -155,7 +155,7 @@ void AgentMemory::erase() {
 
 Result<nat::TableStore*> AgentMemory::open_table_store() {
   if (pins_) {
-    BLOCKNAT_ASSIGN_OR_RETURN(maps, fastpath::AgentMapSet::open(*pins_));
+    BLOCKNAT_ASSIGN_OR_RETURN(maps, fastpath::AgentMapSet::open(pins_));
     auto store = std::make_unique<fastpath::KernelTableStore>(*regions_, std::move(maps));
     kernel_store_ = store.get();
     table_store_ = std::move(store);

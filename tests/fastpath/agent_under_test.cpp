@@ -37,7 +37,7 @@ nat::TableStore& AgentUnderTest::create_store(bool has_fast_path) {
     return heap_store_;
   }
   pins_ = PinDirectory::create_private().value();
-  return kernel_store_.emplace(regions_.emplace(*pins_), AgentMapSet::open(*pins_).value());
+  return kernel_store_.emplace(regions_.emplace(*pins_), AgentMapSet::open(pins_).value());
 }
 
 void AgentUnderTest::load_fast_path(std::uint32_t tunnel_mtu) {
