@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "api/administration/backup_file.h"
+#include "api/headers.h"
 #include "state/member_addresses.h"
 #include "state/restored_probations.h"
 #include "tests/controller/test_region.h"
@@ -22,8 +23,11 @@ class RestoreRouteTest : public testing::Test, store::StoreService {
     add_backup_routes(router, control_plane, *this);
     HttpRequest request{.method = "POST", .target = "/v1/restore?confirm=true", .body = backup_};
     request.peer = PeerIdentity{.role = Role::Admin, .name = "client"};
-    router.dispatch_request(request,
-                            [](const HttpResponse& response) { EXPECT_EQ(response.status, 503); });
+    has_retry_after = false;
+    router.dispatch_request(request, [this](const HttpResponse& response) {
+      EXPECT_EQ(response.status, 503);
+      has_retry_after = response.headers.contains(kRetryAfterHeader);
+    });
     return restored_log_.has_value();
   }
 
@@ -63,6 +67,8 @@ class RestoreRouteTest : public testing::Test, store::StoreService {
     small_region.start_controller(index);
   }
 
+  /// Describes the response to the last restore.
+  bool has_retry_after = false;
   TestRegion small_region;
   TestRegion large_region{/*is_old_release=*/false, /*border_count=*/5};
 
@@ -168,6 +174,18 @@ TEST_F(RestoreRouteTest, ControllerThatStartsWithoutTheStateAwaitsABordersReport
   small_region.run_for(2s);
   EXPECT_TRUE(accepts_restore(small_region.get_controller(0)));
   EXPECT_TRUE(accepts_restore(small_region.get_controller(1)));
+}
+
+TEST_F(RestoreRouteTest, ControllerThatHasJustStartedSendsNoClientToAPeer) {
+  restart_without_state(0);
+  restart_without_state(1);
+  small_region.run_for(2s);
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(0)));
+  EXPECT_TRUE(has_retry_after) << "the peer may be behind a border that has yet to report";
+
+  small_region.run_for(2s);
+  EXPECT_FALSE(accepts_restore(small_region.get_controller(0)));
+  EXPECT_FALSE(has_retry_after);
 }
 
 TEST_F(RestoreRouteTest, BindsAddressesOnlyIfTheReplacedStateHasBoundThem) {

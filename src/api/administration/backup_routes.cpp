@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/administration/backup_file.h"
+#include "api/headers.h"
 #include "base/check.h"
 #include "controller/log/hash_chain.h"
 #include "io/clock.h"
@@ -60,17 +61,22 @@ void require_replaced_state(const controller::ClusterStatus& status,
                      status.name, other.name);
     }
   }
-  // The first border that reports may be stale.
-  if (status.revealed_revision == Revision() && status.uptime < kFirstReportTimeout) {
-    throw ApiError(ErrorCode::Unavailable,
-                   "controller {} has just started, and awaits the state of the other nodes",
-                   status.name);
-  }
 }
 
 void restore_backup(const controller::ControlPlane& control_plane, store::StoreService& store,
                     const Request& request, const Responder& respond) {
   const Backup backup = require_valid("body", decode_backup(request.body));
+  const controller::ClusterStatus status = control_plane.get_cluster_status();
+  // The first border that reports may be stale, and so may the controller that a client tries next.
+  if (status.revealed_revision == Revision() && status.uptime < kFirstReportTimeout) {
+    HttpResponse response = make_error_response(
+        ErrorCode::Unavailable,
+        fmt::format("controller {} has just started, and awaits the state of the other nodes",
+                    status.name));
+    response.headers.emplace(kRetryAfterHeader, "1");
+    respond(std::move(response));
+    return;
+  }
   proto::Snapshot snapshot;
   BLOCKNAT_CHECK(snapshot.ParseFromString(backup.snapshot));
   BLOCKNAT_CHECK(inherit_probations(
@@ -87,7 +93,7 @@ void restore_backup(const controller::ControlPlane& control_plane, store::StoreS
       membership = border.membership;
     }
   }
-  require_replaced_state(control_plane.get_cluster_status(), replaced_revision);
+  require_replaced_state(status, replaced_revision);
   inherit_border_membership(replaced_revision, membership, snapshot);
   // A border does not report its marker, so a state that only borders have counts as bound.
   const ClusterState& own_state = control_plane.get_state();

@@ -75,6 +75,7 @@ class ApiClient::Transport {
 
  private:
   /// Prefers the answer of a controller that has a leader to a stale answer, and that to a 503.
+  /// A 503 with kRetryAfterHeader keeps the next attempt on the same server.
   Result<HttpResponse> try_each_server(const HttpRequest& request, Duration wait,
                                        Duration ping_timeout) {
     std::vector<std::string> failures;
@@ -93,6 +94,8 @@ class ApiClient::Transport {
       } else if (response->status != kServiceUnavailable &&
                  !response->headers.contains(kStaleHeader)) {
         liveness_expiry_time_ = get_monotonic_time() + kRetryInterval;
+        return response;
+      } else if (response->headers.contains(kRetryAfterHeader)) {
         return response;
       } else if (!fallback || fallback->status == kServiceUnavailable) {
         fallback = std::move(*response);
