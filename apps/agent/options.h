@@ -27,7 +27,7 @@ struct AgentOptions {
   MemoryOptions memory{.memory_file = "/run/blocknat/agent.memory"};
   /// Threads that send packets. They raise the peak rate of the user-space path, at the cost of
   /// more CPU per packet, and do nothing for the fast path; hence 0. Set 2 on a host without the
-  /// fast path whose agent saturates a core. See journal/agent-device-path.md.
+  /// fast path whose agent saturates a core. See journal/decisions/agent-device-path.md.
   std::size_t worker_count = 0;
   /// See BatchPacer.
   std::string batch_interval = "400us";

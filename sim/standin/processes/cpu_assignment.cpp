@@ -38,9 +38,10 @@ bool is_prefix_permitted(std::vector<std::string> prefix) {
   return process && process->wait_for_exit(10s) == 0;
 }
 
-/// Removes two costs that only hundreds of agents on one CPU have (journal/separate-machines.md).
-/// With randomized addresses they evict each other's branch history, and the fair scheduler makes
-/// one that ran for 5 ms wait until each of the others has had as much.
+/// Removes two costs that only hundreds of agents on one CPU have
+/// (journal/measurements/separate-machines.md). With randomized addresses they evict each other's
+/// branch history, and the fair scheduler makes one that ran for 5 ms wait until each of the others
+/// has had as much.
 void prepare_for_shared_cpus(std::vector<launcher::NodeSpec>& agents) {
   const std::vector<std::vector<std::string>> prefixes{{"setarch", "--addr-no-randomize"},
                                                        {"chrt", "--rr", "1"}};
@@ -75,7 +76,8 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
       std::max<std::size_t>(1, available.size() / (has_many_agents ? 16 : 8));
   const std::size_t required_count =
       control_count + layout.vm_workers.size() + layout.internet_workers.size() + 3;
-  // Small runs stay unpinned, so that they can share a machine (journal/region-peak.md).
+  // Small runs stay unpinned, so that they can share a machine
+  // (journal/measurements/region-peak.md).
   const bool is_heavy = layout.vm_workers.size() >= 4 &&
                         available.size() >= std::max<std::size_t>(24, required_count);
   if (!settings.requires_pinning && !is_heavy) {

@@ -67,7 +67,7 @@ struct RunSettings {
   std::uint32_t switch_interval_us = 1000;
   /// Cuts the bytes between rack switches, because the simulated payloads repeat. It is off because
   /// real traffic would gain little. Turn it on if the network between the machines cannot carry a
-  /// border's bytes (journal/separate-machines.md).
+  /// border's bytes (journal/measurements/separate-machines.md).
   bool compresses_bundles = false;
   std::string work_directory;
   std::string credentials_directory;

@@ -2,7 +2,7 @@
 
 // The memory that holds one VM's flows. It outlives the agent, and kernel programs on any number of
 // CPUs share it with the agent without locks. Integers are in host byte order, and zeroed memory is
-// an empty table. journal/vm-flow-table.md has the reasons for this design.
+// an empty table. journal/decisions/vm-flow-table.md has the reasons for this design.
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/reasons.h"

@@ -48,7 +48,7 @@ struct PortCensus {
   std::uint32_t floor_lease_count = 0;
 };
 
-/// Decides how many blocks one VM needs. See journal/demand-prediction.md.
+/// Decides how many blocks one VM needs. See journal/decisions/demand-prediction.md.
 class DemandPlanner {
  public:
   /// `block_count` is what the VM already uses.

@@ -7,7 +7,8 @@ namespace blocknat::border {
 
 /// Detects packet loss from the gaps in the answers to numbered probes. A late answer is not lost,
 /// so a busy machine causes no alarm. Consecutive losses count once, and an outage not at all.
-/// journal/failing-borders.md has the detection times and false alarm rates of these thresholds.
+/// journal/decisions/failing-borders.md has the detection times and false alarm rates of these
+/// thresholds.
 class LossDetector {
  public:
   static constexpr std::uint64_t kWindowSize = 1000;

@@ -2,7 +2,7 @@
 
 // How a gateway's blocks are divided among its VMs. The blocks that no floor reserves are shared.
 // Heavy VMs get max-min fair shares of a budget of them, and the rest stays free for light VMs.
-// See docs/ports.md and journal/sharing-policy.md.
+// See docs/ports.md and journal/decisions/sharing-policy.md.
 
 #include <algorithm>
 #include <boost/container/flat_map.hpp>

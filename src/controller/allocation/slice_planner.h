@@ -3,7 +3,7 @@
 // In a gateway with too few blocks for its VMs, the VMs of one host share floor leases. A lease's
 // owners never change, so a VM that is added later gets a new lease. That one also takes in the
 // owners of sparse leases, which then drain. A raised floor adds leases with the same owners, which
-// supersede none. See journal/vm-leases.md.
+// supersede none. See journal/decisions/vm-leases.md.
 
 #include <vector>
 

@@ -20,7 +20,7 @@ enum class RequestPriority : std::uint8_t {
 ///
 /// The interval grows with the number of gateways that make requests, and not with the number of
 /// requests. For an occasional urgent one it stays below the time of a commit, so a storm delays
-/// only the gateways that take part in it. See journal/grant-latency.md.
+/// only the gateways that take part in it. See journal/measurements/grant-latency.md.
 class BatchPacer {
  public:
   RequestPriority record_demand(GatewayId gateway_id, bool is_urgent, MonotonicTime current_time);

@@ -18,7 +18,7 @@ struct BorderFastPathOptions {
   /// Forwards in the drivers that support it. That halves the cost of a packet whose lease is in
   /// the cache, and saves up to 10% otherwise. Off because it is tested only on veth, attaching
   /// resets some NICs, and virtual devices lose offloaded checksums. Turn it on for a CPU-bound
-  /// border with physical NICs. See journal/border-xdp.md.
+  /// border with physical NICs. See journal/decisions/border-xdp.md.
   bool uses_xdp = false;
 };
 

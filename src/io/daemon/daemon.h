@@ -23,7 +23,8 @@ struct DaemonOptions {
   std::string log_level = "info";
   std::filesystem::path link_faults_path;
   /// Empty by default, because only the operator knows which CPUs are spare. Set it if the process
-  /// is pinned: it removes millisecond stalls of the packet threads (journal/region-peak.md).
+  /// is pinned: it removes millisecond stalls of the packet threads
+  /// (journal/measurements/region-peak.md).
   std::vector<unsigned> background_cpus;
 };
 

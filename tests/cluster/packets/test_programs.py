@@ -83,7 +83,7 @@ def steer_received_packets(cluster, namespace, cpu):
 
 def test_traceroute_shows_every_hop(private_endpoints):
     # Linux queues an ICMP error on a socket before it sets SO_ERROR. If traceroute dequeues the error in between, on
-    # another CPU, it polls POLLERR forever. See journal/intermittent-tests.md.
+    # another CPU, it polls POLLERR forever. See journal/reviews/intermittent-tests.md.
     cluster, cpu = private_endpoints.cluster, min(os.sched_getaffinity(0))
     steer_received_packets(cluster, "client", cpu)
     for method in "default", "icmp", "tcp":

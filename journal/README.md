@@ -1,0 +1,76 @@
+# Journal
+
+The reasons for the design, including what failed. A file describes the system as it was when the file was written; the
+[manual](../README.md#manual) describes today's. Testers and reviewers were models.
+
+| Directory | Contents |
+| --- | --- |
+| [decisions](decisions) | One file per design decision: the problem, the options with their numbers, and the choice |
+| [measurements](measurements) | Benchmark runs and profiles |
+| [reviews](reviews) | Independent audits and reviews, and investigations of unstable tests |
+| [bugs](bugs) | One note per bug, by component. A file's name starts with the bug's ID: `git ls-files 'journal/bugs/*/N44-*'`. A bug that a redesign fixed is named in that decision. |
+
+## Decisions
+
+### Flows and ports
+
+- [Leases per VM](decisions/vm-leases.md): each block has one owner, so a host cannot confuse its VMs' ports.
+- [Sharing a pool](decisions/sharing-policy.md): floors, a max-min fair budget, and a reserve for light VMs.
+- [Demand prediction](decisions/demand-prediction.md): headroom follows two decaying counts of the busiest destination.
+- [One flow table per VM](decisions/vm-flow-table.md): flat memory that the agent and its kernel program share.
+- [Flow and hold tables](decisions/flow-and-hold-tables.md): the first layout, which the shared table replaced.
+- [Bounded work per call](decisions/translator-stalls.md): growth and expiry are incremental, for set-up p99.
+- [TCP under loss](decisions/tcp-under-loss.md): model endpoints check that no flow ends earlier than documented.
+
+### Holds
+
+- [Probation](decisions/probation.md): the next holder of a revoked block listens before it sends UDP or ICMP.
+
+### Guests and host rules
+
+- [Guest identity](decisions/guest-identity.md): an alternative interface name binds a VM to its guest.
+
+### Agent
+
+- [Host rules](decisions/host-policy.md): each VM takes the fastest path that applies the host's firewall and qdiscs.
+- [Kernel fast path](decisions/kernel-fast-path.md): tc programs forward TCP and UDP on hosts and borders.
+- [Opening flows in the kernel](decisions/kernel-flow-opening.md): a first packet does not visit the daemon.
+- [User-space packet path](decisions/agent-device-path.md): offloads end at the port, so the cores see ordinary packets.
+- [Persistent memory](decisions/agent-restart.md): flows live in pinned maps, and outlive the process.
+- [Reload by execve](decisions/agent-handover.md): the kernel guarantees one process per incarnation.
+- [Probing borders](decisions/agent-border-probes.md): the probe rate follows traffic, so an idle agent stays idle.
+- [Inbound floods](decisions/inbound-floods.md): the kernel drops a flooded address's packets before the tunnel socket.
+- [Direct egress](decisions/direct-egress.md): a short permit from the borders replaces their outbound lease check.
+
+### Borders
+
+- [Packet path](decisions/border-packet-path.md): flat indexes and batched prefetches.
+- [Kernel tables and XDP](decisions/border-xdp.md): arrays that the daemon maps, and one source for tc and XDP.
+- [Routing](decisions/border-routing.md): BFD from the daemon to BIRD withdraws a hung forwarder.
+- [Failing borders](decisions/failing-borders.md): borders probe each other and notify the hosts.
+- [Start and membership](decisions/border-start-and-membership.md): two fence rounds, and evidence before forwarding.
+- [Witnesses and permits](decisions/witnesses-and-permits.md): hosts remember fences, so a third of the borders may be dead.
+
+### Control plane
+
+- [Control protocol](decisions/control-protocol.md): any controller serves any agent, from a watermark.
+- [Store recovery](decisions/store-recovery.md): an etcd member never votes from its own disk after a restart.
+- [Scale](decisions/control-plane-scale.md): the batching and snapshots that 3,000 hosts need.
+- [Five controllers](decisions/controller-growth.md): growth by a cold start instead of joint quorums.
+
+### Operations
+
+- [API and manifests](decisions/api-and-manifests.md): one decoder and one all-or-nothing planner.
+- [Lease history](decisions/lease-history.md): segment files on each controller, outside etcd.
+- [Status and diagnosis](decisions/truthful-status.md): what `status`, `diagnose` and `apply` may claim.
+- [Enrollment](decisions/enrollment.md): certificates and revocations work without a store quorum.
+- [Authority rotation](decisions/authority-rotation.md): both authorities are replaced without ending a flow.
+- [Scoped roles](decisions/scoped-roles.md): a certificate limited to one host or tenant.
+
+### Structure and tests
+
+- [Cores without I/O](decisions/cores-and-io.md): the daemons and the simulation drive the same classes.
+- [Deterministic simulation](decisions/deterministic-simulation.md): real cores in virtual time, checked by mutants.
+- [Local clusters](decisions/local-cluster.md): side by side, and nothing is left behind.
+- [Checking every packet](decisions/stand-in-checker.md): each packet carries its flow's identity.
+- [The simulator on devices](decisions/simulator-on-devices.md): how kernel time is charged to the right node.
