@@ -1,5 +1,5 @@
 /*
- * Fencing and border membership: rules S7, S8 and S9 (docs/promises.md).
+ * Fencing and border membership: rules S7, S8 and S9 (README.md).
  *
  * Host A holds a block and never learns that it is fenced. The log is
  *   GRANTED -> [CHANGED: borders are added or removed] -> FENCED -> REGRANTED.

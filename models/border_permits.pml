@@ -1,5 +1,5 @@
 /*
- * Witnesses and permits: rules S7, S8 and S9 (docs/promises.md) once the log has a marker.
+ * Witnesses and permits: rules S7, S8 and S9 (README.md) once the log has a marker.
  *
  * Host A holds a block and never learns that it is fenced. The log is
  *   GRANTED -> [CHANGED -> SETTLED: one witness is replaced] -> FENCED -> REGRANTED,

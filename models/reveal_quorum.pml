@@ -1,5 +1,5 @@
 /*
- * The border quorums of S2 and S3 (docs/promises.md) once the log has a marker.
+ * The border quorums of S2 and S3 (README.md) once the log has a marker.
  *
  * Controllers 0 and 1 commit entries that controller 2 never gets. Controller 1 then stops and
  * returns with an old disk, so the seed of its cold start with controller 2 has any earlier log.

@@ -2,7 +2,7 @@
 
 // Rules that an earlier release does not know. Each node reports the features that it supports. The
 // leader enables one in the log once every controller, and every other node that it concerns,
-// supports it. A new cluster starts with all of them. See docs/control-plane.md.
+// supports it. A new cluster starts with all of them. See docs/upgrade.md.
 
 #include <cstdint>
 #include <string_view>

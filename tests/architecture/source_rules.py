@@ -1,4 +1,4 @@
-"""Checks C++ sources against the source layout in docs/architecture.md.
+"""Checks C++ sources against the source layout in docs/source-layout.md.
 
 `sources` maps a path relative to the repository to the file's text. Each find_* function returns
 one message per violation.

@@ -1,11 +1,11 @@
-"""The include graph follows the source layout in docs/architecture.md."""
+"""The include graph follows the source layout in docs/source-layout.md."""
 
 import pytest
 
 from repository import REPOSITORY_DIRECTORY
 from source_rules import SOURCE_ROOTS, find_directory_cycles, find_io_in_cores, find_layer_violations, parse_components
 
-COMPONENTS = parse_components((REPOSITORY_DIRECTORY / "docs/architecture.md").read_text())
+COMPONENTS = parse_components((REPOSITORY_DIRECTORY / "docs/source-layout.md").read_text())
 
 
 @pytest.fixture(scope="module")

@@ -5,7 +5,8 @@ import urllib.parse
 
 from repository import REPOSITORY_DIRECTORY
 
-MARKDOWN_PATTERNS = ["*.md", *(f"{name}/**/*.md" for name in ("bench", "deploy", "docs", "journal", "tests"))]
+MARKDOWN_DIRECTORIES = ["bench", "deploy", "docs", "journal", "models", "src", "tests"]
+MARKDOWN_PATTERNS = ["*.md", *(f"{name}/**/*.md" for name in MARKDOWN_DIRECTORIES)]
 
 
 def read_without_code_blocks(path):

@@ -15,7 +15,7 @@ from repository import BINARY_DIRECTORY
 RELEASE_DIRECTORIES = sorted(path.parent for path in pathlib.Path(__file__).parent.glob("*/expected.json"))
 assert RELEASE_DIRECTORIES
 for_each_release = pytest.mark.parametrize("release_directory", RELEASE_DIRECTORIES, ids=lambda path: path.name)
-# docs/fencing.md: a fence that has every border, but not the witnesses, completes after this many seconds.
+# models/fencing.md: a fence that has every border, but not the witnesses, completes after this many seconds.
 PERMIT_WAIT = 40
 
 

@@ -1,4 +1,4 @@
-"""The procedures of docs/deployment.md that replace controllers and keys, followed as they are written."""
+"""The procedures of the manual that replace controllers and keys, followed as they are written."""
 
 import contextlib
 import json
