@@ -12,6 +12,8 @@ CHECKS = {name: function for module in (agent_checks, availability_checks, flow_
 REQUIRED_STATISTICS = ["delivered_packets", "delivered_fragments", "unsolicited_packets", "protected_flows",
                        "tuples_reused_by_another_vm", "refused_udp", "acknowledged_writes", "max_convergence_ms",
                        "flows_below_floor", "logged_flows"]
+# The time limits exclude stalls, so a run that was stalled for more than this fraction of its time fails.
+MAX_STALL_FRACTION = 0.25
 MAX_PRINTED_VIOLATIONS = 2
 
 
@@ -24,12 +26,17 @@ class Report:
     def get_missing_statistics(self):
         return [name for name in REQUIRED_STATISTICS if not self.statistics[name]]
 
+    def is_inconclusive(self):
+        return self.statistics["stall_ms"] > MAX_STALL_FRACTION * self.statistics["duration_ms"]
+
     def is_success(self):
-        return not self.violations and not self.get_missing_statistics()
+        return not self.violations and not self.get_missing_statistics() and not self.is_inconclusive()
 
     def __str__(self):
         lines = [" ".join(f"{name}={value}" for name, value in sorted(self.statistics.items()))]
         lines += [f"not exercised: {name}" for name in self.get_missing_statistics()]
+        if self.is_inconclusive():
+            lines.append(f"inconclusive: stall_ms exceeds {MAX_STALL_FRACTION} of duration_ms; use an idle machine")
         for name, violations in self.violations.items():
             lines.append(f"{name}: {len(violations)} violations")
             for time, message in violations[:MAX_PRINTED_VIOLATIONS]:
@@ -41,7 +48,9 @@ class Report:
 
 def check_record(record):
     stalls = record.get_stalls([*HOSTS, *BORDERS, "router"])
-    statistics = collections.Counter(stall_ms=round(1000 * sum(end - start for start, end in stalls)))
+    times = [packet.time for packet in record.server_packets]
+    statistics = collections.Counter(stall_ms=round(1000 * sum(end - start for start, end in stalls)),
+                                     duration_ms=round(1000 * (max(times, default=0) - min(times, default=0))))
     for event in record.get_events("counter"):
         statistics[event.name] += event.value
     results = {name: sorted(check(record, statistics)) for name, check in CHECKS.items()}

@@ -9,7 +9,7 @@ from audit.payload import CONTROL_CLIENT, SERVER_ADDRESS, Kind, encode_payload
 from audit.record import Lease, Record, get_duration_outside, merge_intervals
 from audit.record_builder import LEASE, PRIVATE_ADDRESS, PUBLIC_ADDRESS, SERVER, RecordBuilder, build_tag
 from audit.region import ADDRESSES, BORDERS, CONTROLLERS
-from audit.report import CHECKS, check_record
+from audit.report import CHECKS, REQUIRED_STATISTICS, check_record
 
 # {name: (check, function that plants the violation)}
 VIOLATIONS = {
@@ -312,6 +312,16 @@ def test_every_check_has_a_planted_violation():
 
 def test_empty_record_fails():
     assert not check_record(Record([], [], {}, [], [], {})).is_success()
+
+
+@pytest.mark.parametrize("stall_duration, expected_result", [(9, False), (11, True)])
+def test_run_with_too_many_stalls_is_inconclusive(stall_duration, expected_result):
+    builder = RecordBuilder().add_flow(2, 2002, 2049, 140)
+    builder.add_event("stall", node="host-1", start=110, end=110 + stall_duration)
+    report = check_record(builder.build_record())
+    report.statistics.update(REQUIRED_STATISTICS)
+
+    assert report.is_inconclusive() == expected_result != report.is_success()
 
 
 def test_overlapping_intervals_are_subtracted_once():
