@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(blocknat VERSION 0.2.0 DESCRIPTION "Distributed outbound NAT with leased port blocks" LANGUAGES CXX)
+project(blocknat VERSION 0.3.0 DESCRIPTION "Distributed outbound NAT with leased port blocks" LANGUAGES CXX)
 
 option(BLOCKNAT_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(BLOCKNAT_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)

@@ -1113,7 +1113,7 @@ components:
         vms:
           type: array
           items: {type: [string, 'null']}
-          description: The owner of the block, or of each slice; null if it is gone. Empty if a 0.1.0 agent shares the block.
+          description: The owner of the block, or of each slice; null if it is gone. Empty for a revoked lease of release 0.1.0.
     BorderList:
       type: object
       required: [borders]

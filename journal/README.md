@@ -69,6 +69,7 @@ The reasons for the design, including what failed. A file describes the system a
 
 ### Structure and tests
 
+- [The oldest live release](decisions/oldest-live-release.md): 0.2.0; leases without an owner are revoked.
 - [Cores without I/O](decisions/cores-and-io.md): the daemons and the simulation drive the same classes.
 - [Deterministic simulation](decisions/deterministic-simulation.md): real cores in virtual time, checked by mutants.
 - [Local clusters](decisions/local-cluster.md): side by side, and nothing is left behind.

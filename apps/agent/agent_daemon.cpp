@@ -5,6 +5,7 @@
 #include "agent/probation_handover.h"
 #include "agent_runtime/handover.h"
 #include "agent_runtime/monitoring.h"
+#include "base/version.h"
 #include "io/clock.h"
 #include "io/entropy.h"
 
@@ -24,10 +25,6 @@ Result<std::unique_ptr<DatagramSocket>> open_socket(const DatagramSocketOptions&
     return DatagramSocket::open(options);
   }
   return socket;
-}
-
-bool has_version1_hosts(const proto::HandoverProcess* inherited_state) {
-  return inherited_state != nullptr && inherited_state->core().format_version() == 1;
 }
 
 }  // namespace
@@ -62,14 +59,15 @@ void AgentDaemon::handle_device_loss(VmId vm_id) {
 
 Result<std::unique_ptr<AgentDaemon>> AgentDaemon::start(
     EventLoop& loop, Configuration configuration, const proto::HandoverProcess* inherited_state) {
-  std::unique_ptr<AgentDaemon> daemon(new AgentDaemon(loop, std::move(configuration)));
-  if (const Status status = daemon->initialize(inherited_state); !status) {
-    // Release 0.1.0 continues this incarnation after the rollback, without updating the checkpoint.
-    if (daemon->memory_ && has_version1_hosts(inherited_state)) {
-      daemon->memory_->erase();
-    }
-    return tl::make_unexpected(status.error());
+  if (inherited_state != nullptr &&
+      inherited_state->core().format_version() != kHandoverFormatVersion) {
+    return make_error(
+        "cannot take over from an agent with handover format_version={}, expected {}: the oldest "
+        "release that upgrades live is {}",
+        inherited_state->core().format_version(), kHandoverFormatVersion, kOldestLiveRelease);
   }
+  std::unique_ptr<AgentDaemon> daemon(new AgentDaemon(loop, std::move(configuration)));
+  BLOCKNAT_RETURN_IF_ERROR(daemon->initialize(inherited_state));
   return daemon;
 }
 
@@ -218,15 +216,10 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
                      .dead_process_nonces = host_lock_->get_dead_nonces(name),
                      .translator = configuration_.translator});
   }
-  std::vector<proto::HandoverHost> checkpoints;
-  if (has_version1_hosts(inherited_state)) {
-    const auto& inherited_hosts = inherited_state->core().hosts();
-    checkpoints.assign(inherited_hosts.begin(), inherited_hosts.end());
-  }
+  std::optional<proto::HandoverHost> checkpoint;
   if (memory_) {
-    if (auto checkpoint = memory_->load_checkpoint(hosts.front().name);
-        checkpoint && checkpoints.empty()) {
-      checkpoints.push_back(std::move(*checkpoint));
+    checkpoint = memory_->load_checkpoint(hosts.front().name);
+    if (checkpoint) {
       memory_->record_resume_start();
     } else {
       memory_->erase();
@@ -240,9 +233,6 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
           std::make_shared<fastpath::GuestWatcher>(*memory_->get_pins(), kernel_store->get_maps()));
     }
   }
-  if (checkpoints.size() > hosts.size()) {
-    return make_error("the running agent serves other hosts");
-  }
   AgentEnvironment& environment = *this;
   core_.emplace(std::move(hosts), environment, *tunnel_sender_, link_socket_.get(),
                 get_monotonic_time());
@@ -251,10 +241,8 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
     core_->get_flood_limiter().set_limits(import_flood_limits(inherited_state->core()));
   }
   devices_.start_resumption(memory_ ? memory_->load_flow_owners() : proto::FlowOwners());
-  for (HostIndex index = 0; index < checkpoints.size(); ++index) {
-    if (checkpoints[index].incarnation() != 0) {
-      BLOCKNAT_RETURN_IF_ERROR(core_->resume_host(index, checkpoints[index], get_monotonic_time()));
-    }
+  if (checkpoint && checkpoint->incarnation() != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(core_->resume_host(0, *checkpoint, get_monotonic_time()));
   }
   devices_.finish_resumption();
   if (inherited_state != nullptr) {

@@ -102,11 +102,6 @@ bool BorderMonitor::can_probe_addresses() const {
          });
 }
 
-bool BorderMonitor::can_pad_probes() const {
-  return std::ranges::none_of(
-      borders_, [](const Border& border) { return border.last_reply.drops_padded_probes; });
-}
-
 void BorderMonitor::request_egress_permit(const tunnel::EgressRequest& request) {
   const BorderSelection& selection = selector_.get_selection();
   for (std::size_t index = 0; index < kSelectedBorderCount && !selection.is_empty; ++index) {

@@ -52,8 +52,6 @@ class BorderMonitor {
 
   /// Returns false if the selected borders have answered that their address probes are off.
   bool can_probe_addresses() const;
-  /// Returns false if any border would drop a padded probe that the router passes to it.
-  bool can_pad_probes() const;
   /// Does nothing until a selected border has answered that it loops them.
   void send_address_probe(const tunnel::AddressProbe& probe);
   /// Asks both selected borders.

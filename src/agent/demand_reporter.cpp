@@ -45,9 +45,6 @@ bool DemandReporter::collect_demands(MonotonicTime current_time) {
 }
 
 void DemandReporter::fill_report(proto::AgentReport& report) const {
-  if (!are_vm_leases_enabled_) {
-    return;
-  }
   for (const nat::VmDemand& demand : unsatisfied_demands_) {
     proto::BlockDemand& reported = *report.add_demands();
     reported.set_gateway_id(demand.gateway_id.get_value());
@@ -62,8 +59,6 @@ void DemandReporter::fill_report(proto::AgentReport& report) const {
 void DemandReporter::apply_pool_status(const proto::AgentUpdate& update,
                                        const proto::HostConfig& config,
                                        MonotonicTime current_time) {
-  are_vm_leases_enabled_ = update.vm_leases_enabled();
-  translator_.set_vm_leases_enabled(are_vm_leases_enabled_, current_time);
   std::map<VmId, nat::PoolStatus> statuses;
   for (const auto& [vm_id, status] : pool_statuses_) {
     statuses[vm_id] = {};
@@ -98,9 +93,8 @@ bool DemandReporter::is_denied(VmId vm_id) const {
 }
 
 bool DemandReporter::has_grantable_demand() const {
-  return std::ranges::any_of(unsatisfied_demands_, [&](const nat::VmDemand& demand) {
-    return are_vm_leases_enabled_ && !is_denied(demand.vm_id);
-  });
+  return std::ranges::any_of(unsatisfied_demands_,
+                             [&](const nat::VmDemand& demand) { return !is_denied(demand.vm_id); });
 }
 
 bool DemandReporter::has_urgent_demand() const {

@@ -57,8 +57,6 @@ class DemandReporter {
   /// Those that are not the default.
   std::map<VmId, nat::PoolStatus> pool_statuses_;
   std::map<VmId, Request> requests_;
-  /// An earlier controller would take each VM's demand for that of its gateway.
-  bool are_vm_leases_enabled_ = false;
   GrantLatencies grant_latencies_;
 };
 

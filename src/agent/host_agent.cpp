@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agent/queries.h"
-#include "agent/version1_flows.h"
 #include "state/resources/defaults.h"
 
 namespace blocknat::agent {
@@ -205,11 +204,6 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   apply_tunnel_config();
   vms_.apply_config(view_.get_config(), current_time);
   leases_.import_state(checkpoint, probe_.revision, current_time);
-  if (!checkpoint.translator().empty()) {
-    BLOCKNAT_RETURN_IF_ERROR(
-        import_version1_flows(checkpoint.translator(), translator_, current_time));
-    services_.environment.save_declaration(index_, view_.get_config());
-  }
   // The predecessor may have died while it applied the view.
   for (const proto::HandoverLease& held : checkpoint.leases()) {
     if (const LeaseId lease_id(held.lease().lease_id()); !view_.get_leases().contains(lease_id)) {
@@ -514,9 +508,8 @@ void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_t
   translator_.set_min_hold_duration(
       addresses_.is_unverified() ? 0s : partial_losses_.get_min_hold_duration(heartbeat),
       kMaxTransitTime);
-  const std::uint16_t packet_size = borders.can_pad_probes() ? probe_packet_size_ : 0;
   for (tunnel::AddressProbe probe : actions.probes) {
-    probe.packet_size = packet_size;
+    probe.packet_size = probe_packet_size_;
     borders.send_address_probe(probe);
   }
   for (const auto& [address, duration] : actions.losses) {

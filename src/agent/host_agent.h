@@ -109,9 +109,6 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   /// Invalid until the first update that declares the host.
   HostId get_host_id() const { return probe_.host_id; }
   bool is_registered() const { return registration_.is_registered(); }
-  bool has_vm_leases() const {
-    return has_feature(view_.get_enabled_features(), Feature::VmLeases);
-  }
   nat::Translator& get_translator() { return translator_; }
   const nat::Translator& get_translator() const { return translator_; }
   const HostView& get_view() const { return view_; }

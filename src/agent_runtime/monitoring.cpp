@@ -24,9 +24,6 @@ Status check_host_ready(const HostAgent& host, Endpoint underlay) {
   if (!host.is_registered()) {
     return make_error("host={} has no incarnation yet", host.get_name());
   }
-  if (!host.has_vm_leases()) {
-    return make_error("host={} gets no blocks until every controller is upgraded", host.get_name());
-  }
   return {};
 }
 

@@ -40,11 +40,8 @@ struct ReassemblyCandidate {
 /// Every border must reach the same result, even if it does not hear some of the others.
 std::vector<Endpoint> select_reassembly_borders(
     const std::vector<ReassemblyCandidate>& candidates) {
-  // A border of an earlier release reports no count, and selects without the counts.
-  const bool has_counts =
-      std::ranges::count(candidates, 0U, &ReassemblyCandidate::heard_border_count) == 0;
-  const auto get_rank = [&](const ReassemblyCandidate& candidate) {
-    return std::pair(candidate.is_preferred, has_counts ? candidate.heard_border_count : 0);
+  const auto get_rank = [](const ReassemblyCandidate& candidate) {
+    return std::pair(candidate.is_preferred, candidate.heard_border_count);
   };
   const auto best = std::ranges::max_element(candidates, {}, get_rank);
   std::vector<Endpoint> endpoints;

@@ -118,10 +118,6 @@ json::object encode_manifest(const proto::ApplyRequest& request) {
   json::object manifest;
   if (request.has_settings()) {
     manifest["settings"] = encode_resource(request.settings());
-    if (!request.settings().direct_egress()) {
-      // A controller of release 0.1.0 rejects the key, whose default this is.
-      manifest["settings"].get_object().erase("egress");
-    }
   }
   manifest["borders"] = encode_list(request.borders());
   manifest["hosts"] = encode_list(request.hosts());

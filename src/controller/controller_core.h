@@ -12,6 +12,7 @@
 #include "controller/leader/leader.h"
 #include "controller/log/checkpointer.h"
 #include "controller/nodes/leader_election.h"
+#include "controller/nodes/outdated_nodes.h"
 #include "controller/publishing/agent_publisher.h"
 #include "controller/publishing/border_publisher.h"
 #include "controller/publishing/query_relay.h"
@@ -133,6 +134,7 @@ class ControllerCore : public ControlPlane {
   PeerDirectory peers_;
   BorderDirectory borders_;
   HostDirectory hosts_;
+  OutdatedNodes outdated_nodes_{output_};
   BorderPublisher border_publisher_;
   AgentPublisher agent_publisher_;
   CommandTracker commands_;

@@ -38,6 +38,9 @@ void ControllerCore::handle_agent_report(SessionId session_id, const std::string
                                          MonotonicTime current_time) {
   record_input(current_time);
   ++agent_report_count_;
+  if (outdated_nodes_.record_version("host", host_name, report.node_version(), current_time)) {
+    return;
+  }
   for (const proto::AgentQueryResult& result : report.query_results()) {
     queries_.handle_agent_result(result);
   }
@@ -115,6 +118,11 @@ void ControllerCore::handle_border_report(SessionId session_id, const std::strin
                                           MonotonicTime current_time) {
   record_input(current_time);
   log_address_mismatch(border_name, report);
+  if (outdated_nodes_.record_version("border", border_name, report.node_version(), current_time)) {
+    // It gets no update, and it may forward without a permit, so fences must know of it.
+    borders_.record_report(session_id, border_name, report, current_time);
+    return;
+  }
   // That process is not the member, which would otherwise be neither drained nor silent. It still
   // follows the log, to learn when the member has left.
   const ClusterState& state = log_.get_head_state();
@@ -147,6 +155,8 @@ void ControllerCore::handle_peer_message(const std::string& peer_name, proto::Pe
   if (peer == nullptr) {
     return;
   }
+  outdated_nodes_.record_version("controller", peer_name, message.status().node_version(),
+                                 current_time);
   PeerDirectory::record_status(*peer, message.status(), current_time);
   peer->acknowledged_sequence = message.acknowledged_sequence();
   peer->needs_flush |= message.needs_acknowledgement();

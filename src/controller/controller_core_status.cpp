@@ -182,6 +182,9 @@ std::vector<Alert> ControllerCore::get_alerts() const {
   if (auto alert = find_outdated_agent_alert({log_, peers_, borders_, hosts_})) {
     alerts.push_back(std::move(*alert));
   }
+  if (auto alert = outdated_nodes_.find_alert(current_time_)) {
+    alerts.push_back(std::move(*alert));
+  }
   const HistoryLossEvidence* evidence = history_.find_evidence();
   if (const auto description =
           evidence != nullptr ? evidence->description : log_.get_head_state().get_history_loss()) {

@@ -146,7 +146,6 @@ Result<std::string> check_store_member(const NodeConfig& config, Ipv4Address add
 /// The agent's probes test whether the fabric accepts the public addresses as sources.
 Result<std::string> check_egress(const NodeConfig& config, Ipv4Address address) {
   BLOCKNAT_ASSIGN_OR_RETURN(response, query_daemon(config, address, "/metrics"));
-  // Release 0.1.0 lacks the metric.
   const std::string series = "\nblocknat_agent_rejected_egress_addresses ";
   if (response.body.find(series) != response.body.find(series + "0")) {
     return make_error("uses the tunnel; see BlocknatDirectEgressRejected in the runbook");

@@ -14,6 +14,7 @@ constexpr std::uint32_t kUplinkIdleFlag = 16;
 constexpr std::uint32_t kUplinkOutageFlag = 32;
 constexpr std::uint32_t kLacksRouterHopFlag = 64;
 constexpr std::uint32_t kRecentDropsFlag = 128;
+/// Always set: an agent of release 0.2.0 pads no probe without it.
 constexpr std::uint32_t kAcceptsPaddedProbesFlag = 256;
 constexpr std::uint32_t kPaddedFlag = 512;
 constexpr std::uint32_t kPacketSizeShift = 16;
@@ -102,8 +103,7 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
                 (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0) |
                 (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
                 (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
-                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) |
-                (reply.drops_padded_probes ? 0 : kAcceptsPaddedProbesFlag) |
+                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) | kAcceptsPaddedProbesFlag |
                 to_flags(reply.uplink_history)});
 }
 
@@ -229,7 +229,6 @@ ProbeReply Frame::get_probe_reply() const {
           .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
           .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
           .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
-          .drops_padded_probes = (frame.flags & kAcceptsPaddedProbesFlag) == 0,
           .uplink_history = frame.get_uplink_history()};
 }
 

@@ -23,7 +23,7 @@ struct Probe {
   std::uint32_t sequence = 0;
   /// The newest revision that the agent has applied.
   LogPosition revision;
-  /// The low bits of that revision's hash, or 0 if they are unknown, as in earlier releases.
+  /// The low bits of that revision's hash, or 0 if they are unknown.
   std::uint32_t revision_hash = 0;
 
   bool operator==(const Probe&) const = default;
@@ -32,7 +32,6 @@ struct Probe {
 /// What a border knows of earlier packets from the internet (S10). The first three are ordered by
 /// the strength of their evidence.
 enum class UplinkHistory : std::uint8_t {
-  /// Also the value of a border of an earlier release.
   NoSteadyTraffic,
   SteadyTraffic,
   /// Steady traffic has stopped arriving, although packets left.
@@ -71,8 +70,6 @@ struct ProbeReply {
   bool suspects_uplink_outage = false;
   /// Address probes are on, but the border has no Ethernet next hop to which it could send them.
   bool lacks_router_hop = false;
-  /// The border is of an earlier release, which drops a looped probe with a `packet_size`.
-  bool drops_padded_probes = false;
   UplinkHistory uplink_history = UplinkHistory::NoSteadyTraffic;
 
   bool operator==(const ProbeReply&) const = default;
@@ -134,14 +131,14 @@ struct AddressProbe {
   std::uint64_t token = 0;
   /// In an answer: the border may just have dropped other packets for `public_address`.
   bool has_recent_drops = false;
-  /// In an answer: the revision of the border's installed table, or 0 as in earlier releases.
+  /// In an answer: the revision of the border's installed table.
   LogPosition revision;
   /// The size to which the packet is padded, or 0 for the smallest packet.
   std::uint16_t packet_size = 0;
   /// In an answer: the frame is as large as a data frame with a packet of `packet_size`.
   bool is_padded = false;
   /// With `has_recent_drops`: all of them were to the kDropRangeSize ports from this multiple of
-  /// it. Agents of earlier releases ignore it.
+  /// it.
   std::optional<std::uint16_t> first_dropped_port;
 
   bool operator==(const AddressProbe&) const = default;

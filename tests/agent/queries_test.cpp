@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/statistics.h"
-#include "protocol/translator_snapshot.pb.h"
 #include "tests/agent/agent_harness.h"
 
 namespace blocknat::agent {
@@ -89,14 +88,7 @@ TEST_F(UsageReportTest, ReportAtItsSizeLimitIsIncomplete) {
 
 TEST_F(UsageReportTest, ListsAVmThatHasCountersButHasCreatedNoFlow) {
   start_with_lease();
-  proto::TranslatorSnapshot snapshot;
-  snapshot.set_format_version(1);
-  snapshot.add_vms()->set_vm_id(kVmId.get_value());
-  snapshot.mutable_vms(0)->mutable_counters()->set_idle_expired_flows(1);
-  checkpoint.set_translator(snapshot.SerializeAsString());
-  core.reset();
-  table_store = std::make_unique<nat::HeapTableStore>();
-  ASSERT_TRUE(resume_process());
+  table_store->find_state(table_store->list_vms().at(0))->idle_expired_flows = 1;
 
   const proto::HostUsage usage = wait_for_usage();
   ASSERT_EQ(usage.vms_size(), 1);
@@ -116,27 +108,6 @@ TEST_F(UsageReportTest, ReportsTheFinalCountersOfARemovedVmAtOnceAndForAWhile) {
   }
   advance_time(UsageReporter::kFinalCounterRetention);
   EXPECT_EQ(wait_for_usage().vms_size(), 0);
-}
-
-TEST_F(UsageReportTest, UpgradeKeepsTheCountersOfAVersion1Snapshot) {
-  start_with_lease();
-  proto::TranslatorSnapshot snapshot;
-  snapshot.set_format_version(1);
-  proto::TranslatorSnapshot::Vm& vm = *snapshot.add_vms();
-  vm.set_vm_id(kVmId.get_value());
-  vm.mutable_counters()->set_created_flows(6008);
-  (*vm.mutable_counters()->mutable_refusals())["vm_port_limit"] = 3;
-  vm.mutable_counters()->set_last_refusal_reason("vm_port_limit");
-  checkpoint.set_translator(snapshot.SerializeAsString());
-  core.reset();
-  table_store = std::make_unique<nat::HeapTableStore>();
-  ASSERT_TRUE(resume_process());
-
-  const proto::HostUsage usage = wait_for_usage();
-  ASSERT_EQ(usage.vms_size(), 1);
-  EXPECT_EQ(usage.vms(0).created_flows(), 6008);
-  EXPECT_EQ(usage.vms(0).refusals().at("vm_port_limit"), 3);
-  EXPECT_EQ(usage.vms(0).last_refusal_reason(), "vm_port_limit");
 }
 
 /// kVmId has many flows, and the VM 100 has none.

@@ -132,14 +132,6 @@ TEST_F(ReplyPathTest, HoldWaitsWhileLargePacketsAreLost) {
   EXPECT_FALSE(has_record());
 }
 
-TEST_F(ReplyPathTest, HoldEndsOnTimeIfOneBorderDropsPaddedProbes) {
-  border_replies.at(kFailedBorder).drops_padded_probes = true;
-  max_probe_size = 0;
-  start_with_flow();
-  advance_time(kHoldDuration + 1500ms);
-  EXPECT_FALSE(has_record());
-}
-
 TEST_F(ReplyPathTest, OccasionalProbeLossDelaysNoHold) {
   start_with_lease();
   advance_time(3s);

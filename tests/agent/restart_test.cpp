@@ -145,41 +145,5 @@ TEST_F(RestartTest, StoredDeclarationEndsWhenAControllerDoesNotKnowTheHost) {
   EXPECT_TRUE(get_host().get_vms().get_attachments().empty());
 }
 
-/// The state that an agent of release 0.1.0 hands over, with one UDP flow on the lease 1.
-class Version1HandoverTest : public RestartTest {
- protected:
-  void SetUp() override {
-    proto::HandoverState state;
-    ASSERT_TRUE(state.ParseFromString(read_file("tests/formats/0.1.0/handover.state").value()));
-    request_ = {.lease_id = LeaseId(1),
-                .public_endpoint = {kPublicAddress,
-                                    static_cast<std::uint16_t>(std::stoi(
-                                        read_file("tests/formats/0.1.0/handover.port").value()))}};
-    current_time = MonotonicTime(Duration(state.export_time_ns()));
-    is_controller_answering = false;
-    start_process();
-    checkpoint = state.hosts(0);
-  }
-
-  TunneledPacket request_;
-};
-
-TEST_F(Version1HandoverTest, SuccessorsKeepTheFlowAndOpenOthersWithoutAGrant) {
-  for (int successor = 0; successor < 2; ++successor) {
-    ASSERT_TRUE(resume_process());
-    EXPECT_TRUE(send_reply(request_));
-    EXPECT_EQ(send_request(4000).value().public_endpoint, request_.public_endpoint);
-    advance_time(1ms);
-    const TunneledPacket request = send_request(4001 + successor).value();
-    EXPECT_NE(request.public_endpoint, request_.public_endpoint);
-    EXPECT_TRUE(send_reply(request));
-  }
-}
-
-TEST_F(Version1HandoverTest, RejectsATruncatedSnapshot) {
-  checkpoint.mutable_translator()->resize(5);
-  EXPECT_FALSE(resume_process());
-}
-
 }  // namespace
 }  // namespace blocknat::agent

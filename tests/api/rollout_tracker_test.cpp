@@ -235,11 +235,8 @@ TEST_F(DrainRolloutTest, WaitsForAHealthyBorderIfAPriorityIsUnknown) {
   EXPECT_FALSE(is_drain_pending());
 }
 
-TEST_F(DrainRolloutTest, BorderWithoutHealthCountsOnlyWhileItIsConnected) {
+TEST_F(DrainRolloutTest, WaitsWhileNoOtherBorderHasReportedItsHealth) {
   set_health(0, "drained", State::PreferOthers);
-  EXPECT_FALSE(is_drain_pending());
-  borders[1].is_connected = false;
-  run_for(5s);
   EXPECT_TRUE(is_drain_pending());
 }
 

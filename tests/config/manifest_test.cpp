@@ -17,17 +17,6 @@ std::string get_error(const std::string& text) {
   return request ? "no error" : request.error().message;
 }
 
-TEST(ManifestTest, EncodesEgressOnlyIfItIsDirect) {
-  const auto has_egress = [](const std::string& text) {
-    return encode_manifest(parse_valid_manifest(text))
-        .at("settings")
-        .as_object()
-        .contains("egress");
-  };
-  EXPECT_FALSE(has_egress("settings: {host_timeout: 20s}"));
-  EXPECT_TRUE(has_egress("settings: {egress: direct}"));
-}
-
 TEST(ManifestTest, FillsInDefaults) {
   const auto request = parse_valid_manifest(kSampleRegion);
   EXPECT_EQ(request.borders(1).underlay_port(), 6081);

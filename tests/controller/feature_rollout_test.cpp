@@ -54,12 +54,31 @@ TEST_F(FeatureRolloutTest, NewLeaderKeepsFeaturesWithoutHearingEveryNode) {
   EXPECT_TRUE(is_enabled(Feature::VmLeases));
 }
 
-/// Nodes of release 0.1.0 that appear after the features are enabled.
+/// Nodes and stored data of earlier releases that appear after the features are enabled.
 class OutdatedNodeTest : public testing::Test, protected TestRegion {
  protected:
   int count_vms(std::size_t host_index) {
     run_for(500ms);
     return agents[host_index].view.get_config().vms_size();
+  }
+
+  /// Restarts the controllers on a log that ends with `record`.
+  void restart_with_record(const proto::LogRecord& record) {
+    for (std::size_t index = 0; index < 3; ++index) {
+      kill_controller(index);
+    }
+    proto::LogEntry entry;
+    entry.set_format_version(kLogFormatVersion);
+    entry.set_epoch(log.epoch);
+    entry.set_sequence(log.get_head().sequence + 1);
+    entry.set_previous_hash(log.get_head().hash);
+    *entry.add_records() = record;
+    store::AppendRequest request{.entry = entry.SerializeAsString()};
+    request.new_head = to_log_head(decode_entry(request.entry)->revision);
+    log.entries.push_back(request);
+    for (std::size_t index = 0; index < 3; ++index) {
+      start_controller(index);
+    }
   }
 };
 
@@ -81,6 +100,47 @@ TEST_F(OutdatedNodeTest, AgentGetsNoVmWhosePolicyItWouldIgnore) {
   EXPECT_EQ(count_vms(0), 1);
   EXPECT_EQ(count_vms(2), 1);
   EXPECT_FALSE(has_alert("AgentOutdated"));
+}
+
+TEST_F(OutdatedNodeTest, AgentOfAnUnsupportedReleaseIsRefusedUntilItsUpgrade) {
+  const std::size_t index = get_leader_index();
+  unsupported_nodes = {agents[index].name};
+  restart_agent(index, /*proves_predecessor_dead=*/true);
+  EXPECT_FALSE(lease_blocks(index, 1));
+  EXPECT_EQ(agents[index].view.get_config().vms_size(), 0);
+  EXPECT_TRUE(has_alert("NodeOutdated"));
+
+  unsupported_nodes.clear();
+  EXPECT_TRUE(lease_blocks(index, 1));
+  EXPECT_FALSE(has_alert("NodeOutdated"));
+}
+
+TEST_F(OutdatedNodeTest, BorderOfAnUnsupportedReleaseNeverCatchesUp) {
+  unsupported_nodes = {"border-0"};
+  restart_border_empty(0);
+  run_for(2s);
+  EXPECT_FALSE(borders[0].report.caught_up());
+  EXPECT_TRUE(has_alert("NodeOutdated"));
+
+  unsupported_nodes.clear();
+  EXPECT_TRUE(run_until([&] { return borders[0].report.caught_up(); }, 5s));
+}
+
+TEST_F(OutdatedNodeTest, StoredLeaseWithoutAnOwnerIsRevoked) {
+  ASSERT_TRUE(lease_blocks(1, 2));
+  proto::LogRecord record;
+  record.mutable_grant()->set_host_id(agents[2].view.get_config().host().uid());
+  const BlockKey key{kBankAddress, 2048};
+  record.mutable_grant()->add_block_keys(key.to_integer());
+  restart_with_record(record);
+
+  const auto has_state = [&](proto::Lease::State state) {
+    return agents[2].get_lease_count() == 1 &&
+           agents[2].view.get_leases().begin()->second.state() == state;
+  };
+  EXPECT_TRUE(run_until([&] { return has_state(proto::Lease::WITHDRAWN); }, 5s));
+  EXPECT_TRUE(run_until([&] { return agents[2].get_lease_count() == 0; }, 2 * kQuarantine));
+  EXPECT_EQ(get_leases().list_leased_blocks(HostId(2)).size(), 2);
 }
 
 TEST_F(OutdatedNodeTest, FenceDoesNotSkipABorderThatForwardsWithoutAPermit) {
@@ -117,26 +177,13 @@ TEST_F(OutdatedNodeTest, BorderBecomesAMemberOnlyAfterItsUpgrade) {
 
 TEST_F(OutdatedNodeTest, FenceWaitsForEgressPermitsThatAnOldLeaderEnabled) {
   ASSERT_TRUE(lease_blocks(0, 2));
-  for (std::size_t index = 0; index < 3; ++index) {
-    kill_controller(index);
-  }
-  // A leader of release 0.1.0 copies direct_egress as an unknown field, and sets no other.
-  proto::LogEntry entry;
-  entry.set_format_version(kLogFormatVersion);
-  entry.set_epoch(log.epoch);
-  entry.set_sequence(log.get_head().sequence + 1);
-  entry.set_previous_hash(log.get_head().hash);
-  proto::Settings& settings =
-      *entry.add_records()->mutable_resource_changes()->add_changes()->mutable_settings();
+  // A leader of release 0.1.0 copied direct_egress as an unknown field, and set no other.
+  proto::LogRecord record;
+  proto::Settings& settings = *record.mutable_resource_changes()->add_changes()->mutable_settings();
   settings = make_default_settings();
   settings.set_generation(100);
   settings.set_direct_egress(true);
-  store::AppendRequest request{.entry = entry.SerializeAsString()};
-  request.new_head = to_log_head(decode_entry(request.entry)->revision);
-  log.entries.push_back(request);
-  for (std::size_t index = 0; index < 3; ++index) {
-    start_controller(index);
-  }
+  restart_with_record(record);
   run_for(3s);
   ASSERT_TRUE(get_leader().get_state().get_resources().get_settings().direct_egress());
 

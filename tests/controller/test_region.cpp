@@ -58,7 +58,11 @@ store::AppendRequest make_old_takeover_entry() {
 }
 
 proto::NodeVersion make_version(const TestRegion& region, const std::string& name) {
-  return region.old_nodes.contains(name) ? proto::NodeVersion() : make_node_version();
+  proto::NodeVersion version = make_node_version();
+  if (region.old_nodes.contains(name)) {
+    version.set_features(region.old_node_features);
+  }
+  return region.unsupported_nodes.contains(name) ? proto::NodeVersion() : version;
 }
 
 }  // namespace
@@ -340,7 +344,7 @@ void TestRegion::send_agent_report(TestAgent& agent) {
     *agent.report.mutable_node_version() = make_version(*this, agent.name);
     for (proto::BlockDemand& demand : *agent.report.mutable_demands()) {
       const auto& vms = agent.view.get_config().vms();
-      if (demand.vm_id() == 0 && !vms.empty() && !old_nodes.contains(agent.name)) {
+      if (demand.vm_id() == 0 && !vms.empty()) {
         demand.set_vm_id(vms[0].attachment_id());
       }
     }

@@ -47,7 +47,7 @@ struct TestAgent {
   proto::AgentUpdate last_update;
   int full_update_count = 0;
 
-  /// The demand is for the host's first VM, unless the agent is in TestRegion::old_nodes.
+  /// The demand is for the host's first VM.
   void request_blocks(std::uint32_t gateway_id, std::uint32_t block_count);
   void release_all_leases();
   std::size_t count_probations() const;
@@ -106,7 +106,11 @@ class TestRegion {
 
   proto::ApplyRequest manifest;
   TestLog log;
+  /// The nodes that report only `old_node_features`.
   std::set<std::string> old_nodes;
+  std::uint64_t old_node_features = 0;
+  /// The nodes that report no version, as release 0.1.0 does.
+  std::set<std::string> unsupported_nodes;
   std::vector<TestAgent> agents;
   std::vector<TestBorder> borders;
   /// The hosts that every border reports as heard.

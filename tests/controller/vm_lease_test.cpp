@@ -130,7 +130,6 @@ TEST_F(VmLeaseTest, TwoHeavyVmsOfOneHostGetEqualSharesAndALightOneIsServed) {
   EXPECT_NEAR(list_active_leases(0).size(), 431, 2);
   EXPECT_NEAR(list_active_leases(1).size(), 431, 2);
   EXPECT_EQ(agents[0].last_update.denied_vm_ids_size(), 2);
-  EXPECT_TRUE(agents[0].last_update.denied_gateway_ids().empty());
   request_blocks({5000, 5000, 5});
   EXPECT_EQ(list_active_leases(2).size(), 5);
 }
@@ -148,37 +147,6 @@ TEST_F(VmLeaseTest, DeniedVmOfAnotherControllerRecallsItsFairShareInTwoRoundsAnd
   agents[1].release_all_leases();
   run_for(6s);
   EXPECT_GT(agents[0].get_lease_count(), 860);
-}
-
-TEST_F(VmLeaseTest, OldAgentGetsSharedBlocksAndLimitsPerGateway) {
-  old_nodes.insert("host-0");
-  add_vms(1);
-  EXPECT_FALSE(lease_blocks(0, 5000));
-  EXPECT_GT(agents[0].get_lease_count(), 800);
-  EXPECT_TRUE(agents[0].view.get_leases().begin()->second.vm_ids().empty());
-  EXPECT_EQ(agents[0].last_update.denied_gateway_ids_size(), 1);
-  EXPECT_EQ(agents[0].last_update.share_limits_size(), 1);
-  EXPECT_EQ(get_leader().get_pool_status(GatewayId(kShopId)).reserved_blocks, 1);
-
-  old_nodes.clear();
-  request_blocks({2, 1});
-  EXPECT_EQ(list_active_leases(0).size(), 2);
-  EXPECT_EQ(list_active_leases(1).size(), 1);
-}
-
-TEST_F(VmLeaseTest, VmsOfAnUpgradedAgentStayOnTheAddressOfItsSharedBlock) {
-  manifest.mutable_gateways(0)->add_addresses(Ipv4Address(203, 0, 113, 3).get_value());
-  ASSERT_TRUE(apply_request(manifest).has_value());
-  old_nodes.insert("host-0");
-  add_vms(1);
-  ASSERT_TRUE(lease_blocks(0, 1));
-  const std::uint32_t address = agents[0].view.get_leases().begin()->second.address();
-
-  old_nodes.clear();
-  request_blocks();
-
-  EXPECT_EQ(list_active_leases(0).at(0).address(), address);
-  EXPECT_EQ(list_active_leases(1).at(0).address(), address);
 }
 
 TEST_F(VmLeaseTest, GrantsTheLongestIdleBlockFirst) {

@@ -436,29 +436,6 @@ TEST_F(ChecksumOffloadTest, SegmentsWithoutDfGetDistinctIdentificationsFromTheir
   EXPECT_EQ(link_->receive_at_border().size(), 0);
 }
 
-TEST_F(ChecksumOffloadTest, VmWithASharedBlockOnAnotherAddressGetsNoIdentificationFromTheKernel) {
-  open_flow();
-  Bytes packet = make_partial_datagram(Bytes(700));
-  view_header<Ipv4Header>(packet.data()).fragmentation.set(0);
-  fill_ipv4_checksum(packet.data());
-  const OffloadHeader offload = make_udp_offload(sizeof(Ipv4Header));
-  ASSERT_EQ(send_packet(packet, offload), Path::Kernel);
-
-  agent_->translator.add_lease({.id = LeaseId(100),
-                                .gateway_id = GatewayId(1),
-                                .address = Ipv4Address(203, 0, 113, 2),
-                                .first_port = kLeaseSpacing,
-                                .port_count = 64},
-                               get_monotonic_time());
-
-  EXPECT_EQ(send_packet(packet, offload), Path::Daemon);
-  agent_->fast_path->set_daemon_deadline(get_monotonic_time());
-  link_->send_packet(packet, offload);
-  std::vector<Bytes> packets;
-  ASSERT_TRUE(wait_until([&] { return !(packets = link_->receive_at_border()).empty(); }));
-  EXPECT_TRUE(view_header<Ipv4Header>(packets[0].data()).has_dont_fragment());
-}
-
 TEST_F(ChecksumOffloadTest, MoreSegmentsThanABlockHasPortsLeaveWithDfWhileTheDaemonIsDead) {
   constexpr std::size_t kSegmentCount = 65;
   constexpr std::size_t kSegmentSize = 600;

@@ -57,7 +57,10 @@ def test_cluster_starts_on_the_disks_of_a_release(cluster, release_directory):
 
     admin = cluster.admin
     assert "revision={epoch}.{sequence} ".format(**expected["backup"]["revision"]) in border_log
-    assert sorted(cluster.get_lease_ids()) == expected["lease_ids"]
+    # The leases of 0.1.0 have no owners. Their fence waits for the border, which has another address here.
+    lease_state = "fencing" if release_directory.name == "0.1.0" else "leased"
+    wait_until(lambda: {lease["id"]: lease["state"] for lease in admin.get_json("get", "leases")["leases"]}
+               == dict.fromkeys(expected["lease_ids"], lease_state), description=f"leases in state {lease_state}")
     assert [gateway["name"] for gateway in admin.get_json("get", "gateways")["gateways"]] == ["blog", "shop"]
     assert len(admin.get_json("changes")["changes"]) == expected["change_count"]
     assert "alice" in admin.run_cli("certificate", "list-revoked")

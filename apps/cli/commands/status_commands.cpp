@@ -40,17 +40,12 @@ std::string describe_disconnected_hosts(const json::value& status) {
 }
 
 void print_versions(const json::value& status) {
-  // A 0.1.0 controller reports neither.
-  const json::value* features = status.as_object().if_contains("pending_features");
-  if (features == nullptr) {
-    return;
-  }
   std::vector<std::string> versions;
   for (const json::value& member : status.at_pointer("/controllers/members").as_array()) {
     versions.push_back(format_field(member, "/name") + " " + format_field(member, "/version"));
   }
   fmt::print("Versions:     {}\n", fmt::join(versions, ", "));
-  for (const json::value& feature : features->as_array()) {
+  for (const json::value& feature : status.at("pending_features").as_array()) {
     fmt::print(
         "Upgrade:      feature {} waits for {}\n", format_field(feature, "/name"),
         feature.at("waiting_for").is_null() ? "the leader" : format_field(feature, "/waiting_for"));

@@ -21,7 +21,6 @@ constexpr uint32_t encode_query_id(uint16_t query_id) {
   return 0xd5d5'0000 | query_id;
 }
 
-/// A flow that an earlier release has opened has arbitrary values in its words.
 constexpr bool is_query_word(uint32_t word) {
   return word == encode_query_id(static_cast<uint16_t>(word));
 }

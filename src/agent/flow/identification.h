@@ -63,10 +63,9 @@ struct Identification {
 /// of the VM's ports on the flow's address in turn. The value is the first of `segment_count`
 /// in one range, for a device that numbers the segments; above 1, see has_identification_run.
 /// `original_value` is kept for find_original_identification. A turn on another address goes to
-/// `fallback_range`, or else to the ports around the flow's own.
+/// the ports around the flow's own.
 inline Identification choose_identification(const Context& context, VmState& vm,
-                                            uint16_t original_value, uint32_t segment_count = 1,
-                                            const PortRange* fallback_range = nullptr) {
+                                            uint16_t original_value, uint32_t segment_count = 1) {
   const Flow& flow = context.flow;
   const KeyHash hash = compute_hash({0, flow.remote_address, 0, 0, flow.protocol}, vm.hash_seed);
   Bucket* const bucket = find_bucket(context, context.tables.current_table, hash);
@@ -92,9 +91,6 @@ inline Identification choose_identification(const Context& context, VmState& vm,
     range = {flow.lease_id,
              flow.public_address,
              {static_cast<uint16_t>(flow.public_port & -vm.min_range_size), vm.min_range_size}};
-    if (fallback_range != nullptr) {
-      range = *fallback_range;
-    }
   }
   const auto value = static_cast<uint16_t>(range.ports.first + (count & (range.ports.count - 1U)));
   // The BPF verifier does not know a remainder's bounds. The load keeps the compiler from removing

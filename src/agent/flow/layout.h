@@ -254,9 +254,8 @@ struct alignas(64) VmState {
   RefusalReason flow_limit_reason;
   /// How many of the epochs before `guest_epoch` may have flows that no sweep has ended yet.
   uint8_t unswept_epoch_count;
-  /// Only the agent may choose IP identifications: some flows are on a block that release 0.1.0
-  /// shared, and not every open range is on its address. It was padding in earlier releases.
-  bool has_shared_identifications;
+  /// Release 0.2.0 may have left 0 or 1 here.
+  uint8_t reserved;
   int32_t max_live_count;
   /// The limit on live flows to one destination, or 0.
   int32_t max_destination_count;
@@ -264,7 +263,7 @@ struct alignas(64) VmState {
   uint32_t connection_interval_ns;
 
   /// The VM's own IP identifications of its last packets that got another one, each below a tag of
-  /// that packet, or 0. They fill what was padding in earlier releases.
+  /// that packet, or 0.
   uint32_t replaced_identifications[kReplacedIdentificationCount];
 
   // Written by whoever opens or ends a flow.

@@ -28,7 +28,7 @@ enum class RefusalReason : uint8_t {
   AgentDown,
   VmSuspended,
   DeniedDestination,
-  /// A controller runs a release that cannot lease a block to one VM.
+  /// Reserved: only the counters that release 0.2.0 has left can have it.
   ControllersOutdated,
   Count,
 };

@@ -98,8 +98,7 @@ struct LeaseConfig {
   /// A multiple of `port_count`.
   std::uint16_t first_port = 0;
   std::uint16_t port_count = 64;
-  /// The owner of each equal slice of the block. Empty for a block that release 0.1.0 shared among
-  /// the gateway's VMs, which gets new flows only through Translator::lend_ports.
+  /// The owner of each equal slice of the block. A lease without owners gets no flow.
   std::vector<VmId> vm_ids;
   LeaseState state = LeaseState::Active;
   /// The block gets no UDP or ICMP flow for the longer of `reuse_delay` and `min_probation` (S11).

@@ -67,7 +67,6 @@ struct HostServices {
   MonotonicTime next_deadline = kNoDeadline;
   bool has_control_update = false;
   bool is_control_plane_reachable = true;
-  bool are_vm_leases_enabled = true;
   /// Totals of all VMs, as of each one's last evaluation.
   std::uint32_t pending_cost = 0;
   std::int64_t live_flow_count = 0;

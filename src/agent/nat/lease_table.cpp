@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "agent/flow/table.h"
 #include "agent/nat/vm.h"
 
 namespace blocknat::nat {
@@ -14,22 +13,8 @@ constexpr Duration kUnownedCheckInterval = 250ms;
 
 bool has_valid_slices(const LeaseConfig& config) {
   return std::has_single_bit(config.port_count) && config.port_count <= kMaxBlockSize &&
-         config.first_port % config.port_count == 0 &&
-         (config.vm_ids.empty() ||
-          (std::has_single_bit(config.vm_ids.size()) && config.vm_ids.size() <= config.port_count));
-}
-
-/// Returns FlowState::Free if `tables` has no record of `key`.
-FlowState find_record_state(const FlowTables& tables, const flow::Key& key) {
-  flow::Context context = tables.make_context();
-  context.key = key;
-  return flow::find_flow<flow::Direction::Inbound>(context, tables.get_state())
-             ? context.flow.control.state
-             : FlowState::Free;
-}
-
-bool is_borrower(const Lease& lease, const Lease::Owner& owner) {
-  return owner.vm->get_ports().get_range(lease.config.id).is_borrowed;
+         config.first_port % config.port_count == 0 && std::has_single_bit(config.vm_ids.size()) &&
+         config.vm_ids.size() <= config.port_count;
 }
 
 }  // namespace
@@ -37,26 +22,9 @@ bool is_borrower(const Lease& lease, const Lease::Owner& owner) {
 void Lease::record_port_loss(Duration duration, MonotonicTime current_time) {
   port_loss += duration;
   port_loss_time = current_time;
-  // A shared lease's earlier holds have no records to extend.
-  has_unowned_stray |= is_shared();
   if (is_in_probation()) {
     *probation_end_time += duration;
   }
-}
-
-const Vm* Lease::find_flow_owner(const flow::Key& key) const {
-  const auto owner = std::ranges::find_if(owners, [&](const Owner& other) {
-    const FlowState state = find_record_state(other.vm->get_tables(), key);
-    return state != FlowState::Free && state != FlowState::Foreign;
-  });
-  return owner != owners.end() ? owner->vm : nullptr;
-}
-
-bool Lease::has_record_outside(const FlowTables& tables, const flow::Key& key) const {
-  return std::ranges::any_of(owners, [&](const Owner& owner) {
-    const FlowTables& other_tables = owner.vm->get_tables();
-    return &other_tables != &tables && find_record_state(other_tables, key) != FlowState::Free;
-  });
 }
 
 Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway) {
@@ -84,7 +52,9 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
   Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
   lease.config = config;
   lease.reuse_delay = gateway.reuse_delay;
-  if (lease.is_shared()) {
+  if (config.vm_ids.empty()) {
+    // Stored data may have a lease without owners. No record accounts for the peers of its flows.
+    lease.has_unowned_stray = true;
     lease.extend_hold(host_.outages,
                       std::max(gateway.udp_timeout, gateway.icmp_timeout) + gateway.reuse_delay);
   }
@@ -126,12 +96,12 @@ void LeaseTable::withdraw_lease(Lease& lease) {
 void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
   const LeaseConfig& config = lease.config;
   const auto slice = std::ranges::find(config.vm_ids, vm.get_id());
-  const bool is_owner = (lease.is_shared() || slice != config.vm_ids.end()) &&
-                        config.gateway_id == vm.get_gateway_id() && has_valid_slices(config);
+  const bool is_owner = slice != config.vm_ids.end() && config.gateway_id == vm.get_gateway_id() &&
+                        has_valid_slices(config);
   if (!is_owner || std::ranges::count(lease.owners, &vm, &Lease::Owner::vm) != 0) {
     return;
   }
-  const std::size_t port_count = config.port_count / std::max<std::size_t>(config.vm_ids.size(), 1);
+  const std::size_t port_count = config.port_count / config.vm_ids.size();
   const flow::PortSpan ports{
       static_cast<std::uint16_t>(config.first_port + (slice - config.vm_ids.begin()) * port_count),
       static_cast<std::uint16_t>(port_count)};
@@ -150,24 +120,8 @@ void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
 
 void LeaseTable::offer_all_leases(Vm& vm) {
   for (const auto& [block, lease] : leases_by_block_) {
-    if (!lease->is_shared()) {
-      offer_lease(*lease, vm);
-    }
+    offer_lease(*lease, vm);
   }
-}
-
-void LeaseTable::lend_ports(Lease& lease, Vm& vm, flow::PortSpan ports,
-                            bool has_finished_probation) {
-  const auto owner = std::ranges::find(lease.owners, &vm, &Lease::Owner::vm);
-  if (!lease.is_shared() || owner == lease.owners.end() || ports.count > lease.config.port_count ||
-      !owner->has_port(ports.first) || ports.first % ports.count != 0) {
-    return;
-  }
-  if (has_finished_probation) {
-    lease.probation_end_time.reset();
-  }
-  vm.borrow_ports(lease.config.id, ports);
-  publish_owners(lease);
 }
 
 void LeaseTable::remove_owner(Vm& vm) {
@@ -180,26 +134,16 @@ void LeaseTable::remove_owner(Vm& vm) {
 
 void LeaseTable::publish_owners(const Lease& lease) {
   boost::container::small_vector<VmIndex, 8> indexes;
-  // A kernel program stops at the first record, and a borrower's may be a copy.
-  for (const bool selects_borrowers : {false, true}) {
-    for (const Lease::Owner& owner : lease.owners) {
-      if (is_borrower(lease, owner) == selects_borrowers) {
-        indexes.push_back(owner.vm->get_index());
-      }
-    }
+  for (const Lease::Owner& owner : lease.owners) {
+    indexes.push_back(owner.vm->get_index());
   }
   host_.store.set_lease_owners(lease.config.id, {indexes.data(), indexes.size()});
 }
 
 void LeaseTable::record_stray(Lease& lease, const flow::Key& key) {
-  // The earlier holds of a shared lease have no records, so a scan cannot be told from their peers.
-  lease.has_unowned_stray |= lease.is_shared() && host_.outages.get_listening_time(
-                                                      lease.config.address) < lease.hold_end_time;
   if (lease.is_in_probation()) {
-    const auto owner = std::ranges::find_if(lease.owners, [&](const Lease::Owner& other) {
-      const OwnedRange& range = other.vm->get_ports().get_range(lease.config.id);
-      return range.has_port(key.local_port) && (range.is_borrowed || !lease.is_shared());
-    });
+    const auto owner = std::ranges::find_if(
+        lease.owners, [&](const Lease::Owner& other) { return other.has_port(key.local_port); });
     if (owner == lease.owners.end()) {
       lease.has_unowned_stray = true;
     } else if (!owner->vm->add_foreign_tuple(lease.config.id, key)) {

@@ -12,7 +12,6 @@
 
 namespace blocknat::nat {
 
-class FlowTables;
 class Vm;
 
 struct Lease {
@@ -25,8 +24,7 @@ struct Lease {
     }
   };
 
-  bool is_shared() const { return config.vm_ids.empty(); }
-  bool is_active() const { return config.state == LeaseState::Active && !is_shared(); }
+  bool is_active() const { return config.state == LeaseState::Active; }
   bool is_in_probation() const { return probation_end_time.has_value(); }
   void restart_probation(const OutageClock& clock) {
     probation_end_time = clock.get_listening_deadline(config.address, probation);
@@ -36,10 +34,6 @@ struct Lease {
   }
   /// Adds the `duration` before `current_time` to `port_loss` and to the probation.
   void record_port_loss(Duration duration, MonotonicTime current_time);
-  /// These two are for a shared lease, where a VM that borrows a port has a Foreign record of each
-  /// tuple that another VM has there. Returns the VM whose record of `key` is not such a copy.
-  const Vm* find_flow_owner(const flow::Key& key) const;
-  bool has_record_outside(const FlowTables& tables, const flow::Key& key) const;
 
   boost::container::small_vector<Owner, 1> owners;
   LeaseConfig config;
@@ -81,8 +75,6 @@ class LeaseTable {
   /// Gives `vm` its ports of `lease`, if it has any.
   void offer_lease(Lease& lease, Vm& vm);
   void offer_all_leases(Vm& vm);
-  /// See Translator::lend_ports.
-  void lend_ports(Lease& lease, Vm& vm, flow::PortSpan ports, bool has_finished_probation);
   /// Takes `vm`, whose table has no records, out of its leases.
   void remove_owner(Vm& vm);
   /// Notes an inbound datagram that has no record.

@@ -5,13 +5,12 @@
 #include <tuple>
 
 #include "agent/flow/shared_memory.h"
-#include "agent/nat/vm.h"
 
 namespace blocknat::nat {
 namespace {
 
 bool is_slice(const OwnedRange& range) {
-  return !range.is_borrowed && range.ports.count < range.lease->config.port_count;
+  return range.ports.count < range.lease->config.port_count;
 }
 
 /// A controller plans slices only for a floor of at most half a block.
@@ -20,23 +19,22 @@ bool is_obsolete_slice(const OwnedRange& range, std::uint32_t floor_port_count) 
 }
 
 /// Ranges without probation serve every protocol. A slice cannot be released alone, and a range
-/// with more records is further from being idle. A borrowed one, or an obsolete slice, should
-/// drain.
+/// with more records is further from being idle. An obsolete slice should drain.
 auto get_preference(const OwnedRange* range, std::uint32_t floor_port_count) {
-  return std::tuple(range->lease->is_in_probation(), range->is_borrowed,
-                    is_obsolete_slice(*range, floor_port_count), range->ports.count,
-                    !range->is_open, ~range->record_count, range->lease->config.id);
+  return std::tuple(range->lease->is_in_probation(), is_obsolete_slice(*range, floor_port_count),
+                    range->ports.count, !range->is_open, ~range->record_count,
+                    range->lease->config.id);
 }
 
 /// Returns how many leases give a VM `floor_port_count` ports, if it opens `ranges` in this order
-/// and further leases are whole blocks. Returns 0 if `ranges` has none but borrowed ones.
+/// and further leases are whole blocks. Returns 0 if `ranges` is empty.
 std::uint32_t count_floor_leases(std::span<OwnedRange* const> ranges,
                                  std::uint32_t floor_port_count) {
   std::uint32_t lease_count = 0;
   std::uint32_t block_size = 0;
   std::uint32_t remaining_count = floor_port_count;
   for (const OwnedRange* range : ranges) {
-    if (remaining_count != 0 && !range->is_borrowed) {
+    if (remaining_count != 0) {
       ++lease_count;
       block_size = range->lease->config.port_count;
       // Whole blocks replace an obsolete slice, which must stay open until they can.
@@ -51,10 +49,6 @@ std::uint32_t count_floor_leases(std::span<OwnedRange* const> ranges,
 /// New leases come last, so that the positions of the others stay the same.
 auto get_position(const OwnedRange* range) {
   return std::pair(range->lease->is_in_probation(), range->lease->config.id);
-}
-
-bool may_have_shared_flows(const OwnedRange& range) {
-  return range.lease->is_shared() && !range.is_idle;
 }
 
 flow::PortRange to_port_range(const OwnedRange& range) {
@@ -78,45 +72,28 @@ PortPool::PortPool(const FlowTables& tables) : tables_(tables) {
   for (;
        open_count_ < buckets.size() && open_count_ << state.block_size_log2 < state.tcp_port_count;
        ++open_count_) {
-    const flow::PortRange& range = buckets[open_count_].range;
-    inherited_leases_[range.lease_id] = {
-        range.ports, open_count_ << state.block_size_log2 < state.datagram_port_count};
+    inherited_leases_[buckets[open_count_].range.lease_id] =
+        open_count_ << state.block_size_log2 < state.datagram_port_count;
   }
 }
 
 OwnedRange& PortPool::add_range(Lease& lease, flow::PortSpan ports) {
   const std::uint64_t lease_id = lease.config.id.get_value();
-  OwnedRange& range = ranges_[lease_id] = {.lease = &lease};
+  OwnedRange& range = ranges_[lease_id] = {.lease = &lease, .ports = ports};
   if (const auto entry = inherited_leases_.find(lease_id); entry != inherited_leases_.end()) {
     range.is_open = range.was_open = true;
-    range.is_borrowed = lease.is_shared();
-    ports = range.is_borrowed ? entry->second.ports : ports;
-    if (entry->second.serves_datagrams && !lease.has_new_owner) {
+    if (const bool serves_datagrams = entry->second; serves_datagrams && !lease.has_new_owner) {
       lease.probation_end_time.reset();
       // The flag does not outlive an agent.
       lease.has_unowned_stray |= lease.probation != 0s && lease.config.vm_ids.size() > 1;
     }
   }
-  set_ports(range, ports);
-  if (lease.is_shared()) {
-    flow::store_shared(tables_.get_state().has_shared_identifications, true);
-  }
-  return range;
-}
-
-void PortPool::borrow_ports(LeaseId lease_id, flow::PortSpan ports) {
-  OwnedRange& range = ranges_.at(lease_id.get_value());
-  range.is_borrowed = true;
-  set_ports(range, ports);
-}
-
-void PortPool::set_ports(OwnedRange& range, flow::PortSpan ports) {
-  range.ports = ports;
   flow::VmState& state = tables_.get_state();
   if (state.min_range_size == 0 || ports.count < state.min_range_size) {
     state.min_range_size = ports.count;
   }
   invalidate_selection();
+  return range;
 }
 
 void PortPool::remove_range(LeaseId lease_id) {
@@ -134,7 +111,7 @@ std::vector<Lease*> PortPool::list_leases() const {
 }
 
 void PortPool::end_probations(const OutageClock& clock) {
-  if (ready_count_ == usable_count_) {
+  if (ready_count_ == active_count_) {
     return;
   }
   std::uint32_t ready_count = 0;
@@ -147,35 +124,30 @@ void PortPool::end_probations(const OutageClock& clock) {
       // A loss that is reported late may have begun before the probation.
       lease.restart_probation(clock);
     }
-    ready_count += range.is_usable() && !lease.is_in_probation();
+    ready_count += lease.is_active() && !lease.is_in_probation();
   }
   is_selection_current_ &= ready_count == ready_count_;
 }
 
 bool PortPool::select_ranges(std::uint32_t block_count) {
   block_count = std::min<std::uint32_t>(block_count, tables_.get_current_buckets().size());
-  bool& is_flag_set = tables_.get_state().has_shared_identifications;
-  if (is_selection_current_ && std::min(block_count, usable_count_) == open_count_) {
-    if (is_flag_set) {
-      flow::store_shared(is_flag_set, has_shared_identifications());
-    }
+  if (is_selection_current_ && std::min(block_count, active_count_) == open_count_) {
     return false;
   }
   std::vector<OwnedRange*> ranges;
-  ready_count_ = active_count_ = probation_count_ = missing_port_count_ = 0;
+  ready_count_ = probation_count_ = missing_port_count_ = 0;
   for (auto& [lease_id, range] : ranges_) {
-    if (range.is_usable()) {
+    if (range.lease->is_active()) {
       ranges.push_back(&range);
       missing_port_count_ += range.lease->config.port_count - range.ports.count;
       ready_count_ += !range.lease->is_in_probation();
-      active_count_ += !range.is_borrowed;
-      probation_count_ += !range.is_borrowed && range.lease->is_in_probation();
+      probation_count_ += range.lease->is_in_probation();
     } else {
       range.is_open = false;
     }
   }
-  usable_count_ = static_cast<std::uint32_t>(ranges.size());
-  open_count_ = std::min(block_count, usable_count_);
+  active_count_ = static_cast<std::uint32_t>(ranges.size());
+  open_count_ = std::min(block_count, active_count_);
   std::ranges::sort(ranges, {}, [&](const OwnedRange* range) {
     return get_preference(range, floor_port_count_);
   });
@@ -189,15 +161,7 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   }
   ranges.resize(open_count_);
   std::ranges::sort(ranges, {}, get_position);
-  // The kernel program cannot use a range while it changes.
-  if (std::ranges::any_of(ranges_,
-                          [](const auto& entry) { return may_have_shared_flows(entry.second); })) {
-    flow::store_shared(is_flag_set, true);
-  }
   publish_ranges(ranges);
-  if (is_flag_set) {
-    flow::store_shared(is_flag_set, has_shared_identifications());
-  }
   inherited_leases_ = {};
   is_selection_current_ = true;
   return true;
@@ -225,41 +189,6 @@ void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges) {
   flow::store_shared(state.tcp_port_count, to_port_count(open_ranges.size()));
   flow::store_shared(state.datagram_port_count, datagram_port_count);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-}
-
-bool PortPool::has_shared_identifications() const {
-  const std::span open_buckets = tables_.get_current_buckets().first(
-      std::min<std::size_t>(open_count_, tables_.get_current_buckets().size()));
-  return std::ranges::any_of(ranges_, [&](const auto& entry) {
-    const std::uint32_t address = entry.second.lease->config.address.get_value();
-    return may_have_shared_flows(entry.second) &&
-           (open_buckets.empty() ||
-            std::ranges::any_of(open_buckets, [&](const flow::Bucket& bucket) {
-              return bucket.range.address != address;
-            }));
-  });
-}
-
-std::optional<flow::PortRange> PortPool::find_identification_range(std::uint64_t lease_id) const {
-  const auto entry = ranges_.find(lease_id);
-  if (entry == ranges_.end()) {
-    return std::nullopt;
-  }
-  const OwnedRange& range = entry->second;
-  const Lease& lease = *range.lease;
-  if (!lease.is_shared() || range.is_borrowed) {
-    return to_port_range(range);
-  }
-  for (const auto& [other_id, other] : ranges_) {
-    if (other.is_open && other.lease->config.address == lease.config.address) {
-      return to_port_range(other);
-    }
-  }
-  const bool is_only_user = std::ranges::all_of(lease.owners, [&](const Lease::Owner& owner) {
-    const PortPool& ports = owner.vm->get_ports();
-    return &ports == this || ports.get_range(lease.config.id).is_idle;
-  });
-  return is_only_user ? std::optional(to_port_range(range)) : std::nullopt;
 }
 
 std::optional<Ipv4Address> PortPool::find_public_address() const {

@@ -15,14 +15,9 @@ struct OwnedRange {
   bool has_port(std::uint16_t port) const {
     return static_cast<std::uint16_t>(port - ports.first) < ports.count;
   }
-  bool is_usable() const {
-    return lease->is_active() || (is_borrowed && lease->config.state == LeaseState::Active);
-  }
 
   Lease* lease = nullptr;
   flow::PortSpan ports{};
-  /// The lease is shared, and only this VM opens flows on `ports`, until it has its own blocks.
-  bool is_borrowed = false;
   /// New flows may use it.
   bool is_open = false;
   /// It has been open since the VM last checked its use of IP identifications.
@@ -57,7 +52,6 @@ class PortPool {
 
   /// Returns the new range. It is open if an earlier agent left it so.
   OwnedRange& add_range(Lease& lease, flow::PortSpan ports);
-  void borrow_ports(LeaseId lease_id, flow::PortSpan ports);
   void remove_range(LeaseId lease_id);
   OwnedRange* find_range(std::uint64_t lease_id) {
     const auto entry = ranges_.find(lease_id);
@@ -77,47 +71,33 @@ class PortPool {
   }
   /// Ends the probations that are over.
   void end_probations(const OutageClock& clock);
-  /// Opens up to `block_count` usable ranges, and closes the others. Returns true after a change.
+  /// Opens up to `block_count` active ranges, and closes the others. Returns true after a change.
   bool select_ranges(std::uint32_t block_count);
 
   /// These are as of select_ranges, or of the earlier agent.
   std::uint32_t get_open_count() const { return open_count_; }
-  std::uint32_t get_usable_count() const { return usable_count_; }
-  /// Returns by how many ports the usable ranges are smaller than whole blocks.
+  /// Returns by how many ports the active ranges are smaller than whole blocks.
   std::uint32_t get_missing_port_count() const { return missing_port_count_; }
   /// Returns how many leases the floor needs, given the VM's slices, or 0 if it has no lease.
   std::uint32_t get_floor_lease_count() const { return floor_lease_count_; }
-  /// These two exclude the borrowed ranges.
   std::uint32_t get_active_count() const { return active_count_; }
   std::uint32_t get_probation_count() const { return probation_count_; }
   bool has_closed_range() const { return ranges_.size() > open_count_; }
   /// Returns the address of the first open range, or of any other range.
   std::optional<Ipv4Address> find_public_address() const;
-  /// Returns ports on the address of the lease `lease_id` that no other VM uses as IP
-  /// identifications, if there are any.
-  std::optional<flow::PortRange> find_identification_range(std::uint64_t lease_id) const;
 
  private:
-  struct InheritedRange {
-    flow::PortSpan ports{};
-    bool serves_datagrams = false;
-  };
-
-  void set_ports(OwnedRange& range, flow::PortSpan ports);
   void publish_ranges(std::span<OwnedRange* const> open_ranges);
-  /// Returns the value of VmState::has_shared_identifications.
-  bool has_shared_identifications() const;
 
   const FlowTables& tables_;
   Ranges ranges_;
-  /// The leases that an earlier agent left open.
-  boost::unordered_flat_map<std::uint64_t, InheritedRange> inherited_leases_;
+  /// The leases that an earlier agent left open, and whether each served UDP and ICMP.
+  boost::unordered_flat_map<std::uint64_t, bool> inherited_leases_;
   std::uint32_t open_count_ = 0;
-  std::uint32_t usable_count_ = 0;
   std::uint32_t missing_port_count_ = 0;
   std::uint32_t floor_port_count_ = 0;
   std::uint32_t floor_lease_count_ = 0;
-  /// The usable ranges without a probation.
+  /// The active ranges without a probation.
   std::uint32_t ready_count_ = 0;
   std::uint32_t active_count_ = 0;
   std::uint32_t probation_count_ = 0;

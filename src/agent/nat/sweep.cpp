@@ -229,11 +229,6 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   if (range == nullptr) {
     return true;
   }
-  if (range->is_borrowed && control.state == FlowState::Foreign &&
-      range->has_port(flow.public_port) &&
-      range->lease->has_record_outside(tables_, flow.get_key(flow::Direction::Inbound))) {
-    return false;
-  }
   const auto hold_ms = static_cast<std::int32_t>(tables_.get_state().reuse_delay_ms);
   const std::int32_t age_ms = control.get_age_ms(start_ms_);
   if (flow.protocol != IpProtocol::Tcp) {

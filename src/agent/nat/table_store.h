@@ -33,7 +33,7 @@ class TableStore {
   virtual void destroy_table(VmIndex vm_index, std::uint32_t table) = 0;
 
   /// Tells kernel programs in which VMs' tables to search for the lease's inbound packets. An empty
-  /// list forgets the lease. Only a block from release 0.1.0 has more than 8 owners.
+  /// list forgets the lease.
   virtual void set_lease_owners(LeaseId /*lease_id*/, std::span<const VmIndex> /*owners*/) {}
   /// Forgets the leases of an earlier process that set_lease_owners has not named since.
   virtual void finish_recovery() {}

@@ -41,24 +41,6 @@ void Translator::finish_recovery(MonotonicTime current_time) {
   request_evaluations(current_time);
 }
 
-Status Translator::import_flows(VmId vm_id, std::span<const flow::Flow> flows,
-                                MonotonicTime current_time) {
-  host_.advance_time(current_time);
-  Vm* const vm = find_vm(vm_id);
-  if (vm == nullptr) {
-    return make_error("attachment_id={} has flows but is not attached", vm_id.get_value());
-  }
-  return vm->import_flows(flows);
-}
-
-void Translator::lend_ports(LeaseId lease_id, VmId vm_id, flow::PortSpan ports,
-                            bool has_finished_probation) {
-  Lease* const lease = leases_.find_lease(lease_id);
-  if (Vm* const vm = find_vm(vm_id); lease != nullptr && vm != nullptr) {
-    leases_.lend_ports(*lease, *vm, ports, has_finished_probation);
-  }
-}
-
 Vm* Translator::find_vm(VmId vm_id) const {
   const auto entry = vms_by_id_.find(vm_id);
   return entry != vms_by_id_.end() ? entry->second : nullptr;
@@ -111,12 +93,6 @@ void Translator::set_pool_status(VmId vm_id, const PoolStatus& status, Monotonic
 
 void Translator::set_control_plane_reachable(bool is_reachable, MonotonicTime current_time) {
   if (std::exchange(host_.is_control_plane_reachable, is_reachable) != is_reachable) {
-    request_evaluations(current_time);
-  }
-}
-
-void Translator::set_vm_leases_enabled(bool is_enabled, MonotonicTime current_time) {
-  if (std::exchange(host_.are_vm_leases_enabled, is_enabled) != is_enabled) {
     request_evaluations(current_time);
   }
 }
@@ -183,11 +159,6 @@ void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time
       leases_.add_lease(config, gateway != gateways_.end() ? gateway->second : GatewayConfig{});
   if (lease == nullptr) {
     return;
-  }
-  if (lease->is_shared()) {
-    for (const auto& [vm_id, vm] : vms_by_id_) {
-      leases_.offer_lease(*lease, *vm);
-    }
   }
   for (const VmId vm_id : config.vm_ids) {
     if (Vm* const vm = find_vm(vm_id)) {

@@ -44,14 +44,6 @@ class Translator {
 
   /// Ends the inherited flows whose VM or lease was not declared again.
   void finish_recovery(MonotonicTime current_time);
-  /// Adds flows from another table format, before kernel programs use the store. It may block.
-  /// Their VM and leases are declared, and their `guest_epoch` is ignored.
-  Status import_flows(VmId vm_id, std::span<const flow::Flow> flows, MonotonicTime current_time);
-  /// Likewise, sets the counters of flows, spoofed packets and refusals of `status.config.id`.
-  void import_counters(const VmStatus& status);
-  /// Lets one VM open flows on `ports` of a shared lease while it lacks blocks of its own. Its
-  /// table must have a record of each tuple there that another VM uses or holds.
-  void lend_ports(LeaseId lease_id, VmId vm_id, flow::PortSpan ports, bool has_finished_probation);
 
   /// Adds or updates a gateway. No flow ends. `block_size` never changes.
   void set_gateway(const GatewayConfig& config, MonotonicTime current_time);
@@ -60,8 +52,6 @@ class Translator {
   void set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time);
   /// While false, a connection that needs another block is refused at once. Initially true.
   void set_control_plane_reachable(bool is_reachable, MonotonicTime current_time);
-  /// Likewise, for controllers that cannot lease a block to one VM.
-  void set_vm_leases_enabled(bool is_enabled, MonotonicTime current_time);
 
   /// Adds a VM to a known gateway, or updates it. The flows of addresses that it has lost end.
   /// Fails if the store is full.

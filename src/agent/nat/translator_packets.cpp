@@ -122,12 +122,8 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
     host.count_drop(DropReason::LeaseMismatch);
     return;
   }
-  const Vm* const flow_owner =
-      lease->is_shared() && !is_error
-          ? lease->find_flow_owner(make_key(flow::Direction::Inbound, parsed))
-          : nullptr;
   for (const Lease::Owner& owner : lease->owners) {
-    if (owner.has_port(endpoint.port) && (flow_owner == nullptr || owner.vm == flow_owner) &&
+    if (owner.has_port(endpoint.port) &&
         (is_error ? owner.vm->translate_inbound_error(packet, parsed, quoted)
                   : owner.vm->translate_inbound(packet, parsed))) {
       return;

@@ -95,12 +95,6 @@ std::vector<DestinationUsage> Translator::list_destination_usage(VmId vm_id) con
   return usages;
 }
 
-void Translator::import_counters(const VmStatus& status) {
-  if (Vm* const vm = find_vm(status.config.id)) {
-    vm->import_counters(status);
-  }
-}
-
 void Translator::visit_vm_flows(VmId vm_id,
                                 const std::function<bool(const FlowInfo&)>& visit) const {
   if (const Vm* const vm = find_vm(vm_id)) {

@@ -179,43 +179,6 @@ void Vm::set_pool_status(const PoolStatus& status) {
   }
 }
 
-Status Vm::import_flows(std::span<const flow::Flow> flows) {
-  flow::VmState& state = get_state();
-  const auto wait_for_table = [&]() -> Status {
-    while (tables_.is_creating()) {
-      BLOCKNAT_RETURN_IF_ERROR(tables_.finish_creation());
-      host_.store.wait_for_tables();
-    }
-    while (tables_.is_moving() && !tables_.move_flows()) {
-    }
-    return {};
-  };
-  sweep_.cancel_sweep();
-  BLOCKNAT_RETURN_IF_ERROR(wait_for_table());
-  // At a quarter of its capacity, no bucket overflows.
-  const std::size_t bucket_count = (state.record_count + flows.size()) * 4 / flow::kFlowsPerBucket;
-  if (bucket_count >= state.tables.bucket_count && !tables_.is_moving()) {
-    tables_.start_resize(std::min<std::size_t>(bucket_count + 1, flow::kMaxBucketCount));
-    BLOCKNAT_RETURN_IF_ERROR(wait_for_table());
-  }
-  flow::Context context = tables_.make_context();
-  for (const flow::Flow& imported : flows) {
-    context.flow = imported;
-    flow::Control control = imported.control;
-    control.guest_epoch = state.guest_epoch;
-    if (flow::find_public_key(context, state) != flow::kNoSlot) {
-      continue;
-    }
-    if (FlowTables::insert_flow(context, control) == flow::kNoSlot) {
-      return make_error("the table of attachment_id={} has no room for flow_count={}",
-                        config_.id.get_value(), flows.size());
-    }
-    flow::add_shared(state.live_count, flow::is_live(control.state));
-  }
-  request_sweep();
-  return {};
-}
-
 bool Vm::is_finished() const {
   return !get_state().is_attached && !sweep_.is_running() &&
          std::ranges::all_of(ports_.get_ranges(),

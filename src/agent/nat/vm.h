@@ -29,8 +29,6 @@ class Vm final : public flow::FlowListener {
   void reset_remaining_connections();
   void set_gateway(const GatewayConfig& gateway);
   void set_pool_status(const PoolStatus& status);
-  Status import_flows(std::span<const flow::Flow> flows);
-  void import_counters(const VmStatus& status);
   /// Returns true if the VM has no guest and no record.
   bool is_finished() const;
   void destroy_tables();
@@ -38,9 +36,6 @@ class Vm final : public flow::FlowListener {
   // For LeaseTable (vm.cpp).
   void add_range(Lease& lease, flow::PortSpan ports);
   void remove_range(LeaseId lease_id) { ports_.remove_range(lease_id); }
-  void borrow_ports(LeaseId lease_id, flow::PortSpan ports) {
-    ports_.borrow_ports(lease_id, ports);
-  }
   void handle_lease_change();
   void handle_withdrawal();
   bool can_release(const Lease& lease) const;
@@ -139,8 +134,6 @@ class Vm final : public flow::FlowListener {
   bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_fragment(const Packet& fragment);
-  bool check_identification(const flow::Flow& flow, const Packet& packet,
-                            const ParsedPacket& parsed);
   void finish_outbound(const flow::Context& context, Packet& packet);
   void send_error(const Packet& packet, IcmpErrorFields fields);
   void refuse_packet(std::span<const std::uint8_t> packet, const ParsedPacket& parsed,

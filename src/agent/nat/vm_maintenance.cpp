@@ -178,7 +178,7 @@ std::uint32_t Vm::get_open_limit() const {
   // record could not be released, so closing it would only refuse flows.
   const bool can_exchange_blocks =
       pool_status_.block_limit == 0 && gateway_.min_ports_per_vm != 0 &&
-      host_.is_control_plane_reachable && host_.are_vm_leases_enabled && pending_packets_.empty() &&
+      host_.is_control_plane_reachable && pending_packets_.empty() &&
       ports_.get_probation_count() == 0 && flow::load_shared(get_state().record_count) <= 0;
   return can_exchange_blocks ? 0 : get_block_limit();
 }
@@ -213,7 +213,7 @@ std::uint32_t Vm::choose_bucket_count() const {
       flow::load_shared(state.record_count) + std::ssize(pending_packets_);
   // The kernel program can then use every open port toward two destinations without the agent.
   const std::int64_t port_bucket_count =
-      std::int64_t{std::min(demand_.desired_block_count, ports_.get_usable_count())} *
+      std::int64_t{std::min(demand_.desired_block_count, ports_.get_active_count())} *
       gateway_.block_size * 2 / flow::kFlowsPerBucket;
   constexpr std::int64_t kLargeRecordCount = 1 << 18;
   const std::int64_t ideal_count =

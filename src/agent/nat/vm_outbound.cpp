@@ -91,9 +91,6 @@ Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, boo
     } else if (verdict != flow::Verdict::Forward) [[unlikely]] {
       break;
     }
-    if (!check_identification(context.flow, packet, parsed)) [[unlikely]] {
-      return outcome;
-    }
     rewrite_packet<kOutbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
     finish_outbound(context, packet);
     return outcome;
@@ -248,20 +245,6 @@ bool Vm::check_forwarding(const Packet& packet, const ParsedPacket& parsed) {
   return false;
 }
 
-/// Sets DF in a packet for which the VM has no IP identification of its own, because a receiver
-/// could join its fragments with another VM's. Returns false if the packet was then dropped.
-bool Vm::check_identification(const flow::Flow& flow, const Packet& packet,
-                              const ParsedPacket& parsed) {
-  auto& ip = view_header<Ipv4Header>(packet.data);
-  if (!get_state().has_shared_identifications || !flow::needs_identification(ip) ||
-      ports_.find_identification_range(flow.lease_id)) [[likely]] {
-    return true;
-  }
-  ip.fragmentation.set(kIpv4DontFragment);
-  fill_ipv4_checksum(packet.data);
-  return check_forwarding(packet, parsed);
-}
-
 void Vm::translate_outbound_error(Packet& packet, const ParsedPacket& parsed) {
   ParsedPacket quoted;
   if (const ParseStatus status = parse_quoted_packet(packet.get_bytes(), parsed, quoted);
@@ -278,9 +261,6 @@ void Vm::translate_outbound_error(Packet& packet, const ParsedPacket& parsed) {
   if (quoted.kind == PacketKind::EchoRequest || !is_from_vm ||
       !flow::find_flow<kOutbound>(context, get_state())) {
     host_.count_drop(DropReason::NoFlow);
-    return;
-  }
-  if (!check_identification(context.flow, packet, parsed)) {
     return;
   }
   rewrite_icmp_error(packet.get_bytes(), parsed, quoted, EndpointRole::Source,
@@ -314,13 +294,8 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
   if (!flow::needs_identification(ip)) [[likely]] {
     return;
   }
-  const std::optional<flow::PortRange> fallback_range =
-      get_state().has_shared_identifications
-          ? ports_.find_identification_range(context.flow.lease_id)
-          : std::nullopt;
   const flow::Identification identification =
-      flow::choose_identification(context, get_state(), ip.identification.get(),
-                                  /*segment_count=*/1, fallback_range ? &*fallback_range : nullptr);
+      flow::choose_identification(context, get_state(), ip.identification.get());
   rewrite_identification(ip, identification.value);
   if (ip.protocol == IpProtocol::Tcp && planner_.record_fragmentable_segment()) {
     request_evaluation();
@@ -444,9 +419,6 @@ std::optional<RefusalReason> Vm::find_obstacle(const PendingPacket& pending) con
   }
   if (!host_.is_control_plane_reachable) {
     return RefusalReason::ControlPlaneDown;
-  }
-  if (!host_.are_vm_leases_enabled) {
-    return RefusalReason::ControllersOutdated;
   }
   if (pool_status_.is_grant_denied || active_count >= get_block_limit()) {
     return RefusalReason::PoolExhausted;

@@ -56,18 +56,6 @@ VmStatus Vm::get_status() const {
   return status;
 }
 
-void Vm::import_counters(const VmStatus& status) {
-  flow::VmState& state = get_state();
-  state.created_count = status.created_flows;
-  state.idle_expired_flows = status.idle_expired_flows;
-  state.spoofed_packets = status.spoofed_packets;
-  std::ranges::copy(status.refusals.values, state.refusals);
-  state.last_refusal_reason = status.last_refusal_reason;
-  state.last_refused_address = status.last_refused_destination.address.get_value();
-  state.last_refused_port = status.last_refused_destination.port;
-  state.last_refusal_ns = std::max(status.last_refusal_time.time_since_epoch(), Duration{}).count();
-}
-
 void Vm::add_counters(TranslatorCounters& counters) const {
   const VmStatus status = get_status();
   counters.created_flows += status.created_flows;

@@ -135,7 +135,7 @@ void ClientInventory::poll_peers() {
 }
 
 void ClientInventory::fetch_certificates(Duration timeout, std::function<void()> on_complete) {
-  // Other alerts report a peer that is down, and release 0.1.0 has no such route.
+  // Other alerts report a peer that is down.
   peers_.send_to_peers({.target = "/v1/certificates"}, timeout,
                        [this, on_complete = std::move(on_complete)](const PeerBodies& bodies) {
                          for (const auto& [name, body] : bodies) {

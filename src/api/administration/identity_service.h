@@ -21,8 +21,7 @@ void add_expiry_metric(Role role, const std::string& name, std::int64_t expiry_u
                        MetricsWriter& writer);
 
 /// Returns the records that a client with `role` may read. Only controllers and viewers get those
-/// of other clients, whose names are tenants' data and whose roles a daemon of release 0.1.0 may
-/// not know.
+/// of other clients, whose names are tenants' data.
 std::vector<IdentityRecord> list_visible_identities(const IdentityRegistry& registry, Role role);
 
 /// Serves a controller's identity registry: revocations and controller replacements.

@@ -101,12 +101,7 @@ void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
       [&context, queries, callback = std::move(callback)](const AgentResponses& result) {
         FlowImpact impact{.warnings = describe_unanswered_hosts(context.get_resources(), result)};
         for (const auto& [host_id, response] : result.responses) {
-          const proto::DiagnosticsRequest& query = queries.at(host_id);
-          const bool is_exact =
-              query.affected_idle_flows().empty() || response.supports_idle_flow_filters();
-          impact.flow_count +=
-              std::max(response.affected_flows(),
-                       is_exact ? 0 : estimate_affected_flows(context, host_id, query));
+          impact.flow_count += response.affected_flows();
         }
         for (const HostId host_id : result.unanswered_hosts) {
           impact.flow_count += estimate_affected_flows(context, host_id, queries.at(host_id));

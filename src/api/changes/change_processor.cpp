@@ -119,7 +119,7 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
   PreparedChange change{.request = std::move(*decoded)};
   if (!is_unlimited(options.scope)) {
     *change.request.mutable_scope() = options.scope;
-    // The leader repeats this check on its own state, unless it still runs release 0.1.0.
+    // The leader repeats this check on its own state.
     if (const auto status = check_request_scope(resources, change.request); !status) {
       return tl::make_unexpected(make_error_response(status.error()));
     }

@@ -13,9 +13,8 @@ namespace {
 /// priority.
 bool keeps_traffic(const BorderSummary& drained, std::span<const BorderSummary> borders) {
   const auto has_higher_priority = [&](const BorderSummary& other) {
-    // A border of release 0.1.0 reports no health.
     const std::string& condition = other.health.condition();
-    return condition == "healthy" || (condition.empty() && other.state == "up") ||
+    return condition == "healthy" ||
            (drained.health.has_routing_state() && !other.border->drained() &&
             other.health.routing_state() > drained.health.routing_state());
   };

@@ -35,7 +35,7 @@ struct BorderSummary {
   const proto::Border* border = nullptr;
   /// Default values if the border has not reported.
   controller::BorderStatus report;
-  /// Empty for a border that is not connected, or that runs release 0.1.0.
+  /// Empty for a border that is not connected.
   proto::BorderHealth health;
   /// "down", "joining", "catching_up", "draining", "drained" or "up".
   std::string_view state;

@@ -122,9 +122,6 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
       {"agent_down",
        {"they needed a block or a larger flow table while the host's agent was not running",
         fmt::format("Check that blocknat-agent runs on {}.", input.vm.host())}},
-      {"controllers_outdated",
-       {"the host's agent is newer than a controller, and cannot get blocks from it",
-        "Upgrade the controllers."}},
       {"forbidden_destination",
        {"the destination is a private, loopback, link-local or underlay address",
         "A gateway carries only internet traffic: route that destination over the tenant's own "

@@ -14,7 +14,7 @@ namespace {
 constexpr std::uint32_t kProbationBlocksPerRequestedBlock = 4;
 
 std::uint32_t get_requested_count(const proto::BlockDemand& demand) {
-  return std::max({demand.desired_blocks(), demand.required_blocks(), demand.light_blocks()});
+  return std::max(demand.desired_blocks(), demand.required_blocks());
 }
 
 std::uint32_t count_allowed_blocks(SharingContext context, const proto::BlockDemand& demand,
@@ -46,8 +46,7 @@ std::uint32_t count_spare_probation_blocks(const SharingContext& context,
 BlockAllocator::BlockAllocator(const ClusterState& state, const Pool& pool, HostId host_id,
                                VmId vm_id)
     : state_(state), pool_(pool), host_id_(host_id), vm_id_(vm_id) {
-  if (!state.get_history_loss() &&
-      (!vm_id.is_valid() || has_feature(state.get_enabled_features(), Feature::VmLeases))) {
+  if (!state.get_history_loss() && has_feature(state.get_enabled_features(), Feature::VmLeases)) {
     context_ = pool.find_context(host_id, vm_id);
   }
   if (context_ && context_->slice_count != 0 && pool.get_vms().at(vm_id).slice_count > 1) {
@@ -72,8 +71,7 @@ bool BlockAllocator::can_grant_required_block() const {
 
 std::optional<std::uint32_t> BlockAllocator::find_block_limit() const {
   const auto limit = context_ ? controller::find_block_limit(*context_) : std::nullopt;
-  if (limit == 0 && vm_id_.is_valid() && context_->pool.floor_ports_per_vm != 0 &&
-      !can_exchange_blocks()) {
+  if (limit == 0 && context_->pool.floor_ports_per_vm != 0 && !can_exchange_blocks()) {
     return context_->count_leases() > 1 ? std::optional(1U) : std::nullopt;
   }
   return limit;
@@ -123,9 +121,7 @@ proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::u
     append_owners(*owners, *grant.mutable_vm_ids());
     select_free_blocks({}, /*block_count=*/1, /*max_count=*/1, random, grant);
   } else {
-    if (vm_id_.is_valid()) {
-      grant.add_vm_ids(vm_id_.get_value());
-    }
+    grant.add_vm_ids(vm_id_.get_value());
     select_free_blocks(demand, count_allowed_blocks(*context_, demand, max_count), max_count,
                        random, grant);
   }
@@ -133,8 +129,7 @@ proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::u
 }
 
 bool BlockAllocator::needs_slice() const {
-  return vm_id_.is_valid() && context_->count_leases() == 0 &&
-         pool_.get_hosts().at(host_id_).slice_count > 1;
+  return context_->count_leases() == 0 && pool_.get_hosts().at(host_id_).slice_count > 1;
 }
 
 bool BlockAllocator::can_grant_slice() const {
@@ -175,7 +170,7 @@ std::uint32_t BlockAllocator::compute_attainable_floor() const {
 }
 
 bool BlockAllocator::is_own_block(const HostBlock& block) const {
-  if (!vm_id_.is_valid() || block.vm_id.is_valid()) {
+  if (block.vm_id.is_valid()) {
     return block.vm_id == vm_id_ && pool_.contains_address(block.key.address);
   }
   return std::ranges::count(state_.get_leases().get_owners(block), vm_id_) != 0 &&
@@ -187,8 +182,7 @@ std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
   const LeaseMap& leases = state_.get_leases();
   const std::uint32_t floor_count = std::max(context_->share.floor_blocks, 1U);
   // A fresh block is better while there are enough: no server has a stale connection on its ports.
-  if (!vm_id_.is_valid() || context_->count_leases() >= floor_count ||
-      context_->pool.revoked_blocks == 0 ||
+  if (context_->count_leases() >= floor_count || context_->pool.revoked_blocks == 0 ||
       !has_feature(state_.get_enabled_features(), Feature::EarlyReclaim) ||
       (get_pool_pressure(context_->pool) == PoolPressure::None &&
        !has_only_probation_blocks(leases, pool_))) {
@@ -223,16 +217,8 @@ std::vector<const AddressBlocks*> BlockAllocator::rank_addresses() const {
     addresses.push_back(leases.find_address(address));
   }
   const std::span<const HostBlock> host_blocks = leases.get_host_blocks(host_id_);
-  auto latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(),
-                             [this](const HostBlock& block) { return is_own_block(block); });
-  if (latest == host_blocks.rend()) {
-    // The VM may have flows on a block that release 0.1.0 shared. They take their IP
-    // identifications from its own ports on that address.
-    latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(), [&](const HostBlock& block) {
-      return !block.vm_id.is_valid() && block.state == BlockState::Leased &&
-             pool_.contains_address(block.key.address) && leases.get_owners(block).empty();
-    });
-  }
+  const auto latest = std::find_if(host_blocks.rbegin(), host_blocks.rend(),
+                                   [this](const HostBlock& block) { return is_own_block(block); });
   const Ipv4Address preferred_address =
       latest != host_blocks.rend() ? latest->key.address : Ipv4Address();
   std::ranges::sort(addresses, std::greater{}, [&](const AddressBlocks* blocks) {

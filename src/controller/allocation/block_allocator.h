@@ -7,20 +7,19 @@
 
 namespace blocknat::controller {
 
-/// Decides on the demands of one holder: a VM, or with an invalid `vm_id`, a 0.1.0 agent. It is
-/// valid until the state changes.
+/// Decides on the demands of one VM. It is valid until the state changes.
 class BlockAllocator {
  public:
   BlockAllocator(const ClusterState& state, const Pool& pool, HostId host_id, VmId vm_id);
 
   /// Returns whether plan_grant would select a block.
   bool can_grant_toward(const proto::BlockDemand& demand) const;
-  /// Returns whether the holder would get one more block that it requires.
+  /// Returns whether the VM would get one more block that it requires.
   bool can_grant_required_block() const;
-  /// Returns the number of leases to which the holder must drain, if it has more. For a VM with a
+  /// Returns the number of leases to which the VM must drain, if it has more. For a VM with a
   /// floor, 0 means that it gets a slice once it has released its whole blocks.
   std::optional<std::uint32_t> find_block_limit() const;
-  /// Returns `demand`, lowered to the holder's fair share if the pool's budget is used up.
+  /// Returns `demand`, lowered to the VM's fair share if the pool's budget is used up.
   proto::BlockDemand limit_demand(proto::BlockDemand demand) const;
 
   /// Selects at most `max_count` blocks toward `demand`. A grant of a slice or of reissued blocks
@@ -43,7 +42,7 @@ class BlockAllocator {
   /// Returns the VM's own quarantined blocks that replace its floor, if the pool is short of
   /// others.
   std::vector<const HostBlock*> list_reissuable_blocks() const;
-  /// Orders the pool's addresses: that of the holder's latest lease, so that a VM keeps one public
+  /// Orders the pool's addresses: that of the VM's latest lease, so that a VM keeps one public
   /// address, and then by decreasing free count.
   std::vector<const AddressBlocks*> rank_addresses() const;
   void select_free_blocks(const proto::BlockDemand& demand, std::uint32_t block_count,
@@ -54,7 +53,7 @@ class BlockAllocator {
   const Pool& pool_;
   HostId host_id_;
   VmId vm_id_;
-  /// Empty if the holder may have no blocks of this pool.
+  /// Empty if the VM may have no blocks of this pool.
   std::optional<SharingContext> context_;
 };
 

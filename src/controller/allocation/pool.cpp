@@ -122,22 +122,13 @@ bool Pool::contains_address(Ipv4Address address) const {
 }
 
 std::optional<SharingContext> Pool::find_context(HostId host_id, VmId vm_id) const {
-  SharingContext context{.pool = status_};
-  if (vm_id.is_valid()) {
-    const auto vm = vms_.find(vm_id);
-    if (vm == vms_.end() || !vm->second.is_declared || vm->second.host_id != host_id) {
-      return std::nullopt;
-    }
-    context.share = vm->second.blocks;
-    // Only the newest slice is active: see SlicedLease.
-    context.slice_count = std::min(vm->second.slice_count, 1U);
-  } else {
-    const auto host = hosts_.find(host_id);
-    if (host == hosts_.end() || host->second.vm_count == 0) {
-      return std::nullopt;
-    }
-    context.share = host->second.blocks;
+  const auto vm = vms_.find(vm_id);
+  if (vm == vms_.end() || !vm->second.is_declared || vm->second.host_id != host_id) {
+    return std::nullopt;
   }
+  SharingContext context{.pool = status_, .share = vm->second.blocks};
+  // Only the newest slice is active: see SlicedLease.
+  context.slice_count = std::min(vm->second.slice_count, 1U);
   context.fair_excess = compute_fair_excess(status_, excess_histogram_);
   return context;
 }

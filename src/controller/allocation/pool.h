@@ -25,7 +25,7 @@ struct HostShare {
   std::uint32_t leased_vm_count = 0;
   /// The slices of a floor lease on this host.
   std::uint32_t slice_count = 1;
-  /// The sliced blocks, and those that a 0.1.0 agent shares. The floor includes the floor blocks
+  /// The sliced blocks. The floor includes the floor blocks
   /// that the host's VMs do not own, so that the latter count toward those.
   Share blocks;
 };
@@ -56,8 +56,7 @@ class Pool {
   const auto& get_vms() const { return vms_; }
   const auto& get_hosts() const { return hosts_; }
 
-  /// Returns the context of a VM, or with an invalid `vm_id`, of the host itself. Returns nothing
-  /// unless the gateway has that VM, or any VM, on the host.
+  /// Returns nothing unless the gateway has that VM on the host.
   std::optional<SharingContext> find_context(HostId host_id, VmId vm_id) const;
 
  private:

@@ -6,16 +6,13 @@
 namespace blocknat::controller {
 namespace {
 
-/// Returns the ports of its floor that the pool has not leased to `vm_id`. An invalid `vm_id`
-/// stands for a 0.1.0 agent, whose VMs share its blocks.
+/// Returns the ports of its floor that the pool has not leased to `vm_id`.
 std::uint32_t count_missing_ports(const Pool& pool, HostId host_id, VmId vm_id) {
   const std::optional<SharingContext> context = pool.find_context(host_id, vm_id);
   if (!context || context->slice_count != 0) {
     return 0;
   }
-  const std::uint32_t floor_ports = vm_id.is_valid()
-                                        ? context->pool.floor_ports_per_vm
-                                        : context->share.floor_blocks * pool.get_block_size();
+  const std::uint32_t floor_ports = context->pool.floor_ports_per_vm;
   return floor_ports - std::min(floor_ports, context->share.leased_blocks * pool.get_block_size());
 }
 
@@ -60,14 +57,9 @@ std::vector<LeaseId> list_retained_floors(const ClusterState& state, PoolIndex& 
     if (!shortage->second) {
       continue;
     }
-    LeaseOwners owners = leases.get_owners(*block);
-    if (owners.empty()) {
-      owners.emplace_back();
-    }
+    const LeaseOwners owners = leases.get_owners(*block);
     const auto lacks_floor = [&](VmId vm_id) {
-      // The invalid IDs of a sliced lease are its vacant slices.
-      return (vm_id.is_valid() || owners.size() == 1) &&
-             retained_port_counts[{gateway_id, vm_id}] < count_missing_ports(pool, host_id, vm_id);
+      return retained_port_counts[{gateway_id, vm_id}] < count_missing_ports(pool, host_id, vm_id);
     };
     if (std::ranges::any_of(owners, lacks_floor)) {
       lease_ids.push_back(block->lease_id);

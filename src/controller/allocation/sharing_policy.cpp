@@ -112,18 +112,12 @@ bool can_grant_required_block(const SharingContext& context) {
 
 bool should_grant_block(const SharingContext& context, const proto::BlockDemand& demand) {
   const std::uint32_t leased_count = context.count_leases();
-  // Only a 0.1.0 agent knows which of its VMs are light.
-  if (demand.vm_id() == 0 && leased_count < demand.light_blocks() &&
-      compute_light_excess(context.pool) != 0) {
-    return true;
-  }
-  const std::uint32_t requested_count =
-      std::max(demand.required_blocks(), demand.vm_id() != 0 ? demand.light_blocks() : 0);
-  if (leased_count >= std::max(demand.desired_blocks(), requested_count) ||
+  if (leased_count >= std::max(demand.desired_blocks(), demand.required_blocks()) ||
       !can_grant_required_block(context)) {
     return false;
   }
-  const std::uint32_t required_count = std::max(requested_count, context.share.floor_blocks);
+  const std::uint32_t required_count =
+      std::max(demand.required_blocks(), context.share.floor_blocks);
   return leased_count < required_count ||
          can_grant_spare_block(context.pool, leased_count - required_count);
 }

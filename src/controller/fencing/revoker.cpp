@@ -1,5 +1,7 @@
 #include "controller/fencing/revoker.h"
 
+#include <utility>
+
 #include "controller/fencing/border_membership.h"
 #include "protocol/tunnel.h"
 
@@ -48,6 +50,7 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
                             BlockState::Free);
   if (current_time >= silence_check_time_) {
     silence_check_time_ = current_time + kSilenceCheckInterval;
+    fence_ownerless_leases();
     fence_silent_hosts(current_time);
   }
 }
@@ -99,7 +102,7 @@ void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime cu
     witnesses_.settle_witnesses();
   }
   // No border gives these leases' holders an egress permit any more, but they may have one (S12).
-  // A leader of release 0.1.0 commits direct_egress without has_had_direct_egress.
+  // A log that release 0.1.0 wrote may have direct_egress without has_had_direct_egress.
   const proto::Settings& settings = view_.get_state().get_resources().get_settings();
   const Duration permit_wait = settings.direct_egress() || settings.has_had_direct_egress()
                                    ? tunnel::EgressPermit::kMaxLifetime
@@ -136,6 +139,29 @@ void Revoker::start_quarantine(const LeaseReference& lease, MonotonicTime curren
   const ClusterState& state = view_.get_state();
   if (state.get_leases().find_block(lease.key) != nullptr) {
     quarantined_blocks_.add_lease(lease, current_time + state.get_quarantine_duration(lease.key));
+  }
+}
+
+void Revoker::fence_ownerless_leases() {
+  if (!may_have_ownerless_leases_) {
+    return;
+  }
+  const LeaseMap& leases = view_.get_state().get_leases();
+  proto::BlockList blocks;
+  for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
+    for (const HostBlock& block : leases.get_host_blocks(HostId(host.uid()))) {
+      if (block.state == BlockState::Leased && !block.vm_id.is_valid() &&
+          leases.get_owners(block).empty() &&
+          std::cmp_less(blocks.block_keys_size(), kMaxFencesPerCheck)) {
+        blocks.add_block_keys(block.key.to_integer());
+      }
+    }
+  }
+  may_have_ownerless_leases_ = !blocks.block_keys().empty();
+  if (may_have_ownerless_leases_) {
+    output_.log_event(fmt::format("revoking {} leases that release 0.1.0 granted without an owner",
+                                  blocks.block_keys_size()));
+    builder_.stage_transition(std::move(blocks), BlockState::Fencing);
   }
 }
 

@@ -32,6 +32,7 @@ class Revoker {
   void change_membership(MonotonicTime current_time);
   void stage_membership(proto::BorderMembership membership);
   void start_quarantine(const LeaseReference& lease, MonotonicTime current_time);
+  void fence_ownerless_leases();
   void fence_silent_hosts(MonotonicTime current_time);
 
   ClusterView view_;
@@ -43,6 +44,8 @@ class Revoker {
   TransitionQueue fenced_blocks_{BlockState::Fencing};
   TransitionQueue quarantined_blocks_{BlockState::Quarantined};
   MonotonicTime silence_check_time_;
+  /// Only stored data has such leases, so one check without any is final.
+  bool may_have_ownerless_leases_ = true;
 };
 
 }  // namespace blocknat::controller

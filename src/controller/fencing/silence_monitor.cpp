@@ -34,12 +34,11 @@ bool has_lease_of_withdrawn_vm(const ClusterState& state, const proto::Host& hos
     return vm_id.is_valid() && !active_vm_ids.contains(vm_id);
   };
   const LeaseMap& leases = state.get_leases();
-  return std::ranges::any_of(leases.get_host_blocks(HostId(host.uid())),
-                             [&](const HostBlock& block) {
-                               const LeaseOwners owners = leases.get_owners(block);
-                               return block.state == BlockState::Leased &&
-                                      (owners.empty() || std::ranges::any_of(owners, is_withdrawn));
-                             });
+  return std::ranges::any_of(
+      leases.get_host_blocks(HostId(host.uid())), [&](const HostBlock& block) {
+        const LeaseOwners owners = leases.get_owners(block);
+        return block.state == BlockState::Leased && std::ranges::any_of(owners, is_withdrawn);
+      });
 }
 
 /// A failed rack stays below these limits in a large region, and a failed spine does not.

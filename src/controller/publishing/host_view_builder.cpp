@@ -113,7 +113,7 @@ bool HostViewBuilder::apply_changes(const StateChanges& changes,
 bool HostViewBuilder::record_demand(HostId host_id, const proto::BlockDemand& demand,
                                     MonotonicTime current_time) {
   const GatewayId gateway_id(demand.gateway_id());
-  if (demand.vm_id() == 0 || !is_under_pressure(gateway_id)) {
+  if (!is_under_pressure(gateway_id)) {
     return false;
   }
   pools_.record_demand(host_id, demand, current_time);
@@ -181,7 +181,7 @@ bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_
     build_config(host, omits_restricted_vms, *update.mutable_config());
   }
   add_leases(host_id, baseline, update);
-  add_pool_flags(host, has_feature(agent_features, Feature::VmLeases), update);
+  add_pool_flags(host, update);
   return update.has_config() || update.base_lease_digest() != update.lease_digest();
 }
 
@@ -283,8 +283,7 @@ bool HostViewBuilder::is_under_pressure(GatewayId gateway_id) {
                      : get_pool_pressure(get_pool(gateway_id).get_status())) != PoolPressure::None;
 }
 
-void HostViewBuilder::add_pool_flags(const proto::Host& host, bool supports_vm_leases,
-                                     proto::AgentUpdate& update) {
+void HostViewBuilder::add_pool_flags(const proto::Host& host, proto::AgentUpdate& update) {
   const HostId host_id(host.uid());
   const ConfigSummary& summary = get_summary(host);
   for (const GatewayId gateway_id : summary.gateway_ids) {
@@ -295,10 +294,6 @@ void HostViewBuilder::add_pool_flags(const proto::Host& host, bool supports_vm_l
     if (is_under_pressure(gateway_id)) {
       update.add_recalled_gateway_ids(gateway_id.get_value());
     } else if (!state_.get_history_loss()) {
-      continue;
-    }
-    if (!supports_vm_leases) {
-      add_share_limit(host_id, gateway_id, VmId(), update);
       continue;
     }
     for (const auto& vm : std::ranges::equal_range(summary.vms, gateway_id, {},
@@ -314,10 +309,8 @@ void HostViewBuilder::add_share_limit(HostId host_id, GatewayId gateway_id, VmId
   const BlockAllocator allocator(state_, pool, host_id, vm_id);
   const bool is_denied = !allocator.can_grant_required_block();
   const std::optional<std::uint32_t> block_limit = allocator.find_block_limit();
-  if (is_denied && vm_id.is_valid()) {
+  if (is_denied) {
     update.add_denied_vm_ids(vm_id.get_value());
-  } else if (is_denied) {
-    update.add_denied_gateway_ids(gateway_id.get_value());
   }
   if (!state_.get_history_loss() && (is_denied || block_limit)) {
     proto::ShareLimit& limit = *update.add_share_limits();

@@ -37,8 +37,8 @@ class HostViewBuilder {
   bool record_demand(HostId host_id, const proto::BlockDemand& demand, MonotonicTime current_time);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
-  /// If `agent_features` lacks VmLeases, limits are per gateway instead of per VM. If it lacks
-  /// VmPolicy, the VMs that are suspended or have denied destinations are omitted.
+  /// If `agent_features` lacks VmPolicy, the VMs that are suspended or have denied destinations are
+  /// omitted.
   bool build_update(const proto::Host& host, std::uint64_t agent_features, AgentBaseline& baseline,
                     proto::AgentUpdate& update);
 
@@ -67,7 +67,7 @@ class HostViewBuilder {
   void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update);
   /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);
-  void add_pool_flags(const proto::Host& host, bool supports_vm_leases, proto::AgentUpdate& update);
+  void add_pool_flags(const proto::Host& host, proto::AgentUpdate& update);
   void add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
                        proto::AgentUpdate& update);
   /// Calls `visit` with each block of the host's current incarnation and its state, in lease order.

@@ -12,9 +12,6 @@
 namespace blocknat::fastpath {
 namespace {
 
-/// The program of an earlier release reads a clock that advances once per timer tick.
-constexpr Duration kCoarseClockLag = 20ms;
-
 alignas(8) constexpr std::uint8_t kObjectFile[] = {
 #include "border_program.o.inc"
 };
@@ -43,7 +40,7 @@ BorderFastPath::BorderFastPath(BpfObject object, const BorderFastPathOptions& op
       hosts_(object_.get_array<HostEntry>("hosts"), options.underlay.address),
       leases_(object_, hosts_),
       routes_(object_, hosts_, options.pins, options.uses_xdp),
-      predecessor_permit_end_time_(get_monotonic_time() + kPermitDuration + kCoarseClockLag) {}
+      predecessor_permit_end_time_(get_monotonic_time() + kPermitDuration) {}
 
 void BorderFastPath::mirror_changes(const ClusterState& state, const StateChanges& changes) {
   const LeaseMap& leases = state.get_leases();

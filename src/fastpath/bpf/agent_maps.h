@@ -94,7 +94,6 @@ struct alignas(64) VmPort {
   /// The daemon clears it when it ends the VM's flows.
   uint32_t has_other_guest;
   /// Unless it is 0, the port counts as disabled while that GuestWatch has another `device_id`.
-  /// Both fields were padding, and so are 0, in the ports of earlier releases.
   uint32_t watch_index;
   uint64_t device_id;
 };

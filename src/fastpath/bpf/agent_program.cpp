@@ -287,9 +287,6 @@ bool prepare_for_fragmentation(__sk_buff& buffer, const AgentSettings& settings,
                                const PacketState& state, const flow::VmState& vm) {
   const uint32_t count = count_identifications(buffer, state);
   const bool is_daemon_dead = state.context.time_ns > settings.daemon_deadline_ns;
-  if (count != 0 && vm.has_shared_identifications) {
-    return is_daemon_dead && set_dont_fragment(buffer);
-  }
   if (count > 1) {
     // Segments with DF need no identifications. If they exceed the path's MTU, the VM retransmits
     // them one by one, without DF.
@@ -356,8 +353,7 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
     return checksum == GuestChecksum::Unknown ? pass_to_daemon(SlowPathReason::ChecksumOffload)
                                               : drop_packet();
   }
-  if (has_udp_segments ? vm->has_shared_identifications
-                       : !prepare_for_fragmentation(buffer, settings, state, *vm)) {
+  if (!has_udp_segments && !prepare_for_fragmentation(buffer, settings, state, *vm)) {
     return divert_to_daemon(buffer, state);
   }
   // UDP segments must reach the check of their route, which may renew the diversion.

@@ -73,37 +73,19 @@ TEST_F(RestartTest, FinishesAnInterruptedResize) {
   }
 }
 
-TEST_F(RestartTest, SharedBlockKeepsItsImportedFlowsAndDrains) {
-  const VmIndex neighbor = add_vm();
+TEST_F(RestartTest, LeaseWithoutOwnersGetsNoFlowAndIsKeptForTheHoldsOfEarlierOnes) {
   const LeaseConfig lease{
       .id = LeaseId(1000), .gateway_id = kGatewayId, .address = kPublicAddress, .first_port = 4096};
   add_lease(lease);
-  for (const VmIndex owner : {vm, neighbor}) {
-    const flow::Flow flow{
-        .control = {.time_ms = static_cast<std::uint32_t>(current_time.time_since_epoch() / 1ms),
-                    .state = FlowState::Established},
-        .lease_id = lease.id.get_value(),
-        .remote_address = kServer.address.get_value(),
-        .public_address = kPublicAddress.get_value(),
-        .private_address = kVmAddress.get_value(),
-        .remote_port = kServer.port,
-        .public_port = static_cast<std::uint16_t>(lease.first_port + owner),
-        .private_port = 1,
-        .protocol = IpProtocol::Udp};
-    ASSERT_TRUE(translator->import_flows(vm_ids[owner], {&flow, 1}, current_time));
-  }
   restart_translator();
 
-  for (const VmIndex owner : {vm, neighbor}) {
-    const Endpoint endpoint = send_datagram(owner, 1).value();
-    EXPECT_EQ(endpoint.port, lease.first_port + owner);
-    EXPECT_EQ(send_inbound(make_udp_packet(kServer, endpoint))->port_handle, owner);
-    EXPECT_FALSE(send_datagram(owner, 2));
-  }
-  advance_time(180s);
+  EXPECT_FALSE(send_datagram(vm, 1));
+  EXPECT_FALSE(send_inbound(make_udp_packet(kServer, {kPublicAddress, lease.first_port})));
+  advance_time(179s);
   EXPECT_TRUE(translator->take_released_leases().empty());
-  advance_time(kSweepDelay);
-  EXPECT_EQ(translator->take_released_leases(), std::vector{ReleasedLease{lease.id}});
+  advance_time(2s);
+  EXPECT_EQ(translator->take_released_leases(),
+            (std::vector{ReleasedLease{.id = lease.id, .needs_probation = true}}));
 }
 
 using HandoverTest = TranslatorTest;

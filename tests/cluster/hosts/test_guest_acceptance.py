@@ -227,7 +227,7 @@ def test_no_reply_follows_a_tap_that_changes_its_bridge_during_a_reload(create_c
 
 
 def test_upgrade_loses_no_reply_on_the_agents_tap(create_cluster, tmp_path, guest):
-    cluster, flow = open_flow_on_own_tap(create_cluster, tmp_path, guest, build_released_programs("3ece287"))
+    cluster, flow = open_flow_on_own_tap(create_cluster, tmp_path, guest, build_released_programs())
     flow.client.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 128 << 20)
     (tmp_path / "programs").unlink()
     (tmp_path / "programs").symlink_to(BINARY_DIRECTORY)

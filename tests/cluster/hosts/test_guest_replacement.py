@@ -809,7 +809,7 @@ def start_wrapped_region(create_cluster, directory, agent_script):
     return start_region(create_cluster(program=shutil.copy(BINARY_DIRECTORY / "blocknat", directory)), "auto")
 
 
-@pytest.mark.parametrize("previous_release", [None, "3ece287"])
+@pytest.mark.parametrize("previous_release", [None, "0.2.0"])
 def test_tap_that_is_closed_during_a_reload_loses_its_flows(create_cluster, tmp_path, previous_release):
     programs = tmp_path / "programs"
     programs.symlink_to(build_released_programs(previous_release) if previous_release else BINARY_DIRECTORY)

@@ -40,7 +40,7 @@ def test_doctor_fails_while_the_agent_is_the_previous_release(deployed):
     host = deployed.host
     assert run_checks()["version"]["result"] == "ok"
     host.kill_daemon()
-    host.program_directory = build_released_programs("0.1.0")
+    host.program_directory = build_released_programs()
     deployed.start_agent()
     host.program_directory = BINARY_DIRECTORY
 
