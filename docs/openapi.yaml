@@ -948,6 +948,7 @@ components:
         address: {$ref: '#/components/schemas/Address'}
         additional_prefixes: {type: array, maxItems: 16, items: {type: string}, examples: [[10.0.0.6, 10.8.0.0/24]]}
         interface: {type: string}
+        guest_id: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$'}
         next_hop: {$ref: '#/components/schemas/Address', default: 169.254.1.1}
         status: {$ref: '#/components/schemas/VmUsage', readOnly: true}
     Deletion:

@@ -162,7 +162,7 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
 
 proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
   static const Keys kKeys = add_metadata_keys(
-      {"gateway", "host", "address", "additional_prefixes", "interface", "next_hop"});
+      {"gateway", "host", "address", "additional_prefixes", "interface", "guest_id", "next_hop"});
   node.check_keys(kKeys);
   proto::Vm vm;
   decode_metadata(node, implied_name, vm);
@@ -171,6 +171,13 @@ proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
   vm.set_address(decode_address(node.at("address")));
   const ConfigNode* interface = node.find("interface");
   vm.set_interface(interface == nullptr ? vm.name() : interface->as_string());
+  if (const ConfigNode* guest_id = node.find("guest_id")) {
+    vm.set_guest_id(guest_id->as_string());
+    // An empty ID, as from an unset variable, must not select the weaker checks.
+    if (const Status status = validate_guest_id(vm.guest_id()); !status) {
+      node.throw_error(status.error().message);
+    }
+  }
   if (const ConfigNode* next_hop = node.find("next_hop")) {
     vm.set_next_hop(decode_address(*next_hop));
   }

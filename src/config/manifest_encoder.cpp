@@ -104,6 +104,9 @@ json::object encode_resource(const proto::Vm& vm) {
     }
   }
   object["interface"] = vm.interface();
+  if (!vm.guest_id().empty()) {
+    object["guest_id"] = vm.guest_id();
+  }
   if (vm.next_hop() != 0) {
     object["next_hop"] = to_string(Ipv4Address(vm.next_hop()));
   }

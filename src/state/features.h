@@ -23,6 +23,8 @@ enum class Feature : std::uint8_t {
   DirectEgress = 3,
   /// Agents enforce Vm.suspended, Vm.additional_prefixes and Gateway.denied_destinations.
   VmPolicy = 8,
+  /// A change of Vm.guest_id ends the attachment, and agents attach such a VM by its label.
+  GuestIds = 12,
 };
 
 struct FeatureDefinition {
@@ -40,6 +42,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::Witnesses, .name = "witnesses", .concerns_borders = true},
     {.feature = Feature::DirectEgress, .name = "direct_egress", .concerns_borders = true},
     {.feature = Feature::VmPolicy, .name = "vm_policy", .concerns_agents = true},
+    {.feature = Feature::GuestIds, .name = "guest_ids", .concerns_agents = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {

@@ -47,6 +47,20 @@ TEST(ManifestTest, ExpandsAddressPrefixes) {
   }
 }
 
+TEST(ManifestTest, ValidatesGuestId) {
+  const auto make_vm = [](const std::string& guest_id) {
+    return "{kind: vm, name: longer-than-a-device-name, gateway: b, host: c, address: 10.0.0.5, "
+           "guest_id: '" +
+           guest_id + "'}";
+  };
+  const std::string longest_id(100, 'f');
+  EXPECT_THAT(boost::json::serialize(encode_manifest(parse_valid_manifest(make_vm(longest_id)))),
+              HasSubstr(R"("guest_id":")" + longest_id));
+  for (const std::string& guest_id : {longest_id + "f", {}, {"a/b"}, {"a b"}, {"a:b"}, {"-a"}}) {
+    EXPECT_THAT(get_error(make_vm(guest_id)), HasSubstr("must be 1 to 100 letters")) << guest_id;
+  }
+}
+
 TEST(ManifestTest, ValidatesAdditionalPrefixes) {
   const auto make_vm = [](const std::string& prefixes) {
     return "{kind: vm, name: a, gateway: b, host: c, address: 10.0.0.5, additional_prefixes: [" +

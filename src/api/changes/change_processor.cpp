@@ -116,6 +116,12 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
                             "a suspension, denied_destinations and additional_prefixes need the "
                             "feature vm_policy: upgrade the nodes that `blocknat status` names"));
   }
+  if (!has_feature(options.enabled_features, Feature::GuestIds) &&
+      std::ranges::any_of(decoded->vms(), [](const auto& vm) { return !vm.guest_id().empty(); })) {
+    return tl::make_unexpected(make_error_response(
+        ErrorCode::Conflict,
+        "guest_id needs the feature guest_ids: upgrade the nodes that `blocknat status` names"));
+  }
   PreparedChange change{.request = std::move(*decoded)};
   if (!is_unlimited(options.scope)) {
     *change.request.mutable_scope() = options.scope;

@@ -192,7 +192,8 @@ class Planner {
     const bool is_same_attachment =
         current != nullptr && current->gateway_uid() == vm.gateway_uid() &&
         current->host_uid() == vm.host_uid() && current->address() == vm.address() &&
-        current->interface() == vm.interface() && current->next_hop() == vm.next_hop();
+        current->interface() == vm.interface() && current->next_hop() == vm.next_hop() &&
+        (current->guest_id().empty() || current->guest_id() == vm.guest_id());
     if (is_same_attachment) {
       vm.set_attachment_id(current->attachment_id());
     } else {
@@ -361,26 +362,44 @@ class Planner {
     return {};
   }
 
+  /// A host's VMs have distinct guests, and distinct interfaces unless a label selects the device.
   PlanStatus check_unique_interfaces() const {
-    using VmsByInterface = boost::unordered_flat_map<std::string, const proto::Vm*>;
-    boost::unordered_flat_map<std::uint32_t, VmsByInterface> hosts;
+    using VmsByKey = boost::unordered_flat_map<std::string, const proto::Vm*>;
+    struct HostVms {
+      VmsByKey by_guest_id;
+      VmsByKey by_interface;
+    };
+    const auto add_vm = [](HostVms& host, const proto::Vm& vm) -> PlanStatus {
+      const auto add_key = [&](VmsByKey& vms, std::string key, std::string_view field,
+                               std::string_view value) -> PlanStatus {
+        if (const auto [other, is_unique] = vms.emplace(std::move(key), &vm); !is_unique) {
+          return reject_resource(ApplyError::CONFLICT, vm,
+                                 fmt::format("{}: {} on host {:?} is also used by vm {:?}", field,
+                                             value, vm.host(), other->second->name()));
+        }
+        return {};
+      };
+      if (!vm.guest_id().empty()) {
+        BLOCKNAT_RETURN_IF_ERROR(
+            add_key(host.by_guest_id, vm.guest_id(), "guest_id", vm.guest_id()));
+      }
+      return is_attached_by_label(vm)
+                 ? PlanStatus()
+                 : add_key(host.by_interface, get_interface_key(vm.interface()), "interface",
+                           vm.interface());
+    };
+    boost::unordered_flat_map<std::uint32_t, HostVms> hosts;
     for (const auto& [name, vm] : vms_.get_writes()) {
       const auto [host, is_first_vm] = hosts.try_emplace(vm.host_uid());
       if (is_first_vm) {
         for (const std::uint64_t vm_uid : resources_.get_host_vm_uids(vm.host_uid())) {
           const proto::Vm* existing = resources_.get_vms().find_by_uid(vm_uid);
           if (!vms_.is_modified(existing->name())) {
-            host->second.emplace(get_interface_key(existing->interface()), existing);
+            std::ignore = add_vm(host->second, *existing);
           }
         }
       }
-      if (const auto [other, is_unique] =
-              host->second.emplace(get_interface_key(vm.interface()), &vm);
-          !is_unique) {
-        return reject_resource(ApplyError::CONFLICT, vm,
-                               fmt::format("interface: {} on host {:?} is also used by vm {:?}",
-                                           vm.interface(), vm.host(), other->second->name()));
-      }
+      BLOCKNAT_RETURN_IF_ERROR(add_vm(host->second, vm));
     }
     return {};
   }

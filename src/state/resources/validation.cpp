@@ -14,13 +14,25 @@ namespace blocknat {
 namespace {
 
 constexpr std::size_t kMaxNameLength = 63;
+/// With its prefix, a label fits the 127 characters of an interface's alternative name.
+constexpr std::size_t kMaxGuestIdLength = 100;
 
-Status validate_name(std::string_view field, std::string_view name) {
-  if (!is_valid_name(name)) {
+bool is_valid_identifier(std::string_view text, std::size_t max_length) {
+  const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
+  return !text.empty() && text.size() <= max_length && is_alphanumeric(text.front()) &&
+         std::ranges::all_of(text, [&](char character) {
+           return is_alphanumeric(character) || character == '.' || character == '_' ||
+                  character == '-';
+         });
+}
+
+Status validate_name(std::string_view field, std::string_view name,
+                     std::size_t max_length = kMaxNameLength) {
+  if (!is_valid_identifier(name, max_length)) {
     return make_error(
         "{}: {:?} must be 1 to {} letters, digits, '.', '_' or '-', starting with a letter or "
         "digit",
-        field, name.substr(0, 2 * kMaxNameLength), kMaxNameLength);
+        field, name.substr(0, 2 * max_length), max_length);
   }
   return {};
 }
@@ -116,12 +128,11 @@ Status validate_prefixes(const proto::Vm& vm) {
 }  // namespace
 
 bool is_valid_name(std::string_view name) {
-  const auto is_alphanumeric = [](unsigned char character) { return std::isalnum(character) != 0; };
-  return !name.empty() && name.size() <= kMaxNameLength && is_alphanumeric(name.front()) &&
-         std::ranges::all_of(name, [&](char character) {
-           return is_alphanumeric(character) || character == '.' || character == '_' ||
-                  character == '-';
-         });
+  return is_valid_identifier(name, kMaxNameLength);
+}
+
+Status validate_guest_id(std::string_view guest_id) {
+  return validate_name("guest_id", guest_id, kMaxGuestIdLength);
 }
 
 Status validate_resource(const proto::Settings& settings) {
@@ -158,8 +169,12 @@ Status validate_resource(const proto::Vm& vm) {
   BLOCKNAT_RETURN_IF_ERROR(validate_name("name", vm.name()));
   BLOCKNAT_RETURN_IF_ERROR(validate_name("gateway", vm.gateway()));
   BLOCKNAT_RETURN_IF_ERROR(validate_name("host", vm.host()));
+  if (!vm.guest_id().empty()) {
+    BLOCKNAT_RETURN_IF_ERROR(validate_guest_id(vm.guest_id()));
+  }
   if (vm.interface().size() > kMaxNameLength ||
-      (!parse_device_interface(vm.interface()) && !parse_datagram_interface(vm.interface()))) {
+      (!is_attached_by_label(vm) && !parse_device_interface(vm.interface()) &&
+       !parse_datagram_interface(vm.interface()))) {
     return make_error(
         "interface: expected NAME or tap:NAME with at most 15 characters in NAME, or "
         "udp:ADDRESS:PORT/NUMBER with at most {} in all; found {:?}",

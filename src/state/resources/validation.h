@@ -14,6 +14,9 @@ inline constexpr int kMaxDeniedDestinations = 64;
 /// or digit. Such a name is safe in URLs, file names, metric labels and command arguments.
 bool is_valid_name(std::string_view name);
 
+/// Accepts 1 to 100 of the characters of a name. The error message starts with "guest_id:".
+Status validate_guest_id(std::string_view guest_id);
+
 /// Each overload checks the fields of one resource in isolation. An error message starts with
 /// the name of the offending field and a colon.
 Status validate_resource(const proto::Settings& settings);

@@ -35,6 +35,10 @@ std::optional<DeviceInterface> parse_device_interface(std::string_view text) {
   return DeviceInterface{.name = std::string(name), .creates_tap = creates_tap};
 }
 
+bool is_attached_by_label(const proto::Vm& vm) {
+  return !vm.guest_id().empty() && is_valid_name(vm.interface());
+}
+
 std::string get_interface_key(std::string_view text) {
   if (const auto datagram = parse_datagram_interface(text)) {
     return fmt::format(FMT_COMPILE("{:08x}{:04x}/{:x}"), datagram->peer.address.get_value(),

@@ -77,6 +77,43 @@ TEST_F(FlowCutsTest, LeaderRejectsTheDeletionOfABorderThatHasBecomeTheLast) {
   EXPECT_FALSE(is_preview_stale(make_border_deletion("border-1")));
 }
 
+proto::ApplyRequest make_guest_request(proto::Vm vm, const std::string& guest_id) {
+  proto::ApplyRequest request;
+  vm.set_guest_id(guest_id);
+  *request.add_vms() = std::move(vm);
+  return request;
+}
+
+TEST_F(FlowCutsTest, EveryChangeOfAGuestIdButTheFirstGivesANewAttachment) {
+  const auto get_vm = [&] { return *leader.get_vms().find_by_name("vm-0"); };
+  std::set<std::uint64_t> attachment_ids{get_vm().attachment_id()};
+  const std::pair<std::string, bool> steps[] = {{"a", false}, {"a", false}, {"b", true},
+                                                {"a", true},  {"", true},   {"c", false}};
+  for (const auto& [guest_id, is_new_guest] : steps) {
+    const proto::ApplyRequest request = make_guest_request(get_vm(), guest_id);
+    EXPECT_NE(find_flow_cuts(leader, plan_apply(leader, request).value()).empty(), is_new_guest);
+    commit_on_leader(request);
+    EXPECT_EQ(attachment_ids.insert(get_vm().attachment_id()).second, is_new_guest) << guest_id;
+  }
+}
+
+TEST_F(FlowCutsTest, VmsOfAHostMayShareAnInterfaceNameButNoGuestId) {
+  const auto make_request = [](const char* name, const char* interface, const char* guest_id) {
+    return parse_valid_manifest(
+        fmt::format("{{kind: vm, name: {}, gateway: shop, host: host-0, address: 10.9.0.1, "
+                    "interface: '{}', guest_id: {}}}",
+                    name, interface, guest_id));
+  };
+  commit_on_leader(make_request("first", "vnet9", "a"));
+  commit_on_leader(make_request("second", "tap:nat9", "b"));
+
+  EXPECT_TRUE(plan_apply(leader, make_request("third", "vnet9", "c")));
+  EXPECT_EQ(plan_apply(leader, make_request("third", "vnet8", "a")).error().code(),
+            proto::ApplyError::CONFLICT);
+  EXPECT_EQ(plan_apply(leader, make_request("third", "tap:nat9", "c")).error().code(),
+            proto::ApplyError::CONFLICT);
+}
+
 TEST_F(FlowCutsTest, OnlyARemovedPrefixCutsFlowsAndTheAttachmentStays) {
   const proto::Vm original = *leader.get_vms().find_by_name("vm-0");
   const auto cuts_flows = [&](const char* prefixes) {
