@@ -1016,10 +1016,11 @@ components:
                   bfd_up: {type: boolean}
         drain_requested: {type: boolean}
         version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
-        lag: {$ref: '#/components/schemas/Duration'}
+        bird_config_outdated: {type: boolean}
+        lag: {type: [string, 'null'], description: 'Null until the border has reported, like the next three.'}
         last_report_age: {type: [string, 'null']}
-        applied_sequence: {type: integer}
-        durable_sequence: {type: integer}
+        applied_sequence: {type: [integer, 'null']}
+        durable_sequence: {type: [integer, 'null']}
         lease_digest: {type: string}
     HostStatus:
       type: object
@@ -1097,6 +1098,17 @@ components:
             description: {type: string}
             age_ms: {type: integer}
             recent: {type: boolean, description: Within the last minute. `sort=refused` lists such VMs first.}
+        refusal_reasons:
+          type: array
+          description: Only in /v1/top. The reason of the last refusal is first.
+          items:
+            type: object
+            required: [reason, description, count, recent]
+            properties:
+              reason: {type: string}
+              description: {type: string}
+              count: {type: integer}
+              recent: {type: boolean}
         name: {type: string, description: 'With gateway and host, only in /v1/top.'}
         gateway: {type: string}
         host: {type: string}
@@ -1192,6 +1204,7 @@ components:
       required: [healthy, ready, controller, leader, revision, controllers, borders, hosts, gateways, vms, blocks, alerts]
       properties:
         healthy: {type: boolean, description: 'Every node is connected, borders are in sync, and no alert holds.'}
+        nodes_healthy: {type: boolean, description: 'The same, apart from capacity alerts.'}
         outage: {type: boolean, description: An alert keeps some or all VMs from connecting.}
         ready: {type: boolean, description: 'There is a leader, and every border and host is in sync.'}
         caught_up:
@@ -1253,6 +1266,16 @@ components:
               name: {type: string}
               message: {type: string}
               outage: {type: boolean}
+              capacity: {type: boolean, description: 'It concerns the supply of ports or the load, not a node.'}
+        risks:
+          type: array
+          description: Conditions that leave the cluster healthy.
+          items:
+            type: object
+            required: [name, message]
+            properties:
+              name: {type: string}
+              message: {type: string}
     Change:
       type: object
       required: [kind, name, generation, action]

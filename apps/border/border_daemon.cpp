@@ -99,6 +99,10 @@ void BorderDaemon::send_report(const proto::BorderReport& report) {
   if (const auto& routing = bird_monitor_.get_status()) {
     *health.mutable_routing() = *routing;
   }
+  drop_reporter_.add_drops(workers_, core_.get_shared_state(), get_border_time(), health);
+  if (fast_path_) {
+    health.set_excluded_address_count(fast_path_->get_leases().count_excluded_addresses());
+  }
   proto::BorderReport completed = report;
   completed.set_time_unix_ms(get_unix_milliseconds());
   completed.set_health(health.SerializeAsString());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "apps/border/bird_monitor.h"
+#include "apps/border/drop_reporter.h"
 #include "apps/border/gossip_transport.h"
 #include "apps/border/marker_file.h"
 #include "apps/border/options.h"
@@ -81,6 +82,7 @@ class BorderDaemon final : private BorderOutputs {
   std::vector<std::unique_ptr<SessionClient>> controller_clients_;
   std::unique_ptr<HttpServer> monitoring_server_;
   BirdMonitor bird_monitor_;
+  DropReporter drop_reporter_;
   Timer core_timer_;
   Timer exit_timer_;
   /// The daemon's own checks run at this time even if the core is never idle until its deadline.

@@ -64,8 +64,10 @@ Result<Duration> read_max_border_lag(api::ApiClient& client) {
   BLOCKNAT_ASSIGN_OR_RETURN(borders, client.get("/v1/borders"));
   Duration max_lag{};
   for (const boost::json::value& border : borders.at("borders").as_array()) {
-    BLOCKNAT_ASSIGN_OR_RETURN(lag, parse_duration(border.at("status").at("lag").as_string()));
-    max_lag = std::max(max_lag, lag);
+    if (const auto* text = border.at("status").at("lag").if_string()) {
+      BLOCKNAT_ASSIGN_OR_RETURN(lag, parse_duration(*text));
+      max_lag = std::max(max_lag, lag);
+    }
   }
   return max_lag;
 }

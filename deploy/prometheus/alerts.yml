@@ -205,6 +205,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A router would keep a silent border for longer than 1.5 s.
+      - alert: BlocknatBirdConfigOutdated
+        expr: max(blocknat_cluster_condition{condition="BirdConfigOutdated"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A border's BIRD lacks some of its BFD sessions with the daemon.
       - alert: BlocknatAddressNotAnnounced
         expr: max(blocknat_cluster_condition{condition="AddressNotAnnounced"}) == 1
         for: 1m
@@ -242,6 +248,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Host {{ $labels.instance }} handles {{ $value | humanizePercentage }} of its packets in user space ({{ $labels.reason }}).
+
+      - alert: BlocknatFastPathBlocksExceeded
+        expr: blocknat_fast_path_excluded_addresses > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Border {{ $labels.instance }} forwards {{ $value }} public addresses in user space.
 
       - alert: BlocknatInboundFlood
         expr: avg_over_time(blocknat_agent_flood_limits[2m]) > 0.5

@@ -122,6 +122,17 @@ tests:
       - {expr: *all_alerts, eval_time: 8m, exp_samples: [{labels: '{alertname="BlocknatUplinkOutage"}', value: 1}]}
       - {expr: *all_alerts, eval_time: 12m, exp_samples: []}
 
+  - name: outdated BIRD files and a small kernel table alert
+    interval: 1m
+    input_series:
+      - {series: 'blocknat_cluster_has_leader', values: 1+0x20}
+      - {series: 'blocknat_border_condition{condition="healthy"}', values: 1+0x20}
+      - {series: 'blocknat_fast_path_excluded_addresses', values: 2+0x5 0+0x15}
+      - {series: 'blocknat_cluster_condition{condition="BirdConfigOutdated"}', values: 1+0x20}
+    promql_expr_test:
+      - {expr: *all_alerts, eval_time: 3m, exp_samples: [{labels: '{alertname="BlocknatFastPathBlocksExceeded"}', value: 1}]}
+      - {expr: *all_alerts, eval_time: 9m, exp_samples: [{labels: '{alertname="BlocknatBirdConfigOutdated"}', value: 1}]}
+
   - name: a history that would fill its capacity within 90 days alerts
     interval: 5m
     input_series:

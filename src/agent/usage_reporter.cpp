@@ -36,6 +36,11 @@ proto::VmUsage to_vm_usage(const nat::VmStatus& vm, MonotonicTime current_time) 
       (*usage.mutable_refusals())[reason] = vm.refusals.values[index];
     }
   }
+  for (const auto& [reason, drops] : vm.drops) {
+    proto::DropRecord& record = (*usage.mutable_drops())[std::string(reason)];
+    record.set_count(drops.count);
+    record.set_last_age_ms(to_milliseconds(std::max(current_time - drops.last_time, Duration{})));
+  }
   if (!usage.refusals().empty()) {
     usage.set_last_refusal_reason(std::string(to_string(vm.last_refusal_reason)));
     usage.set_last_refusal_age_ms(to_milliseconds(current_time - vm.last_refusal_time));
@@ -122,7 +127,11 @@ proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, Monotonic
   }
   std::erase_if(usages, has_only_id);
   proto::HostUsage host_usage;
-  std::size_t encoded_size = kFieldOverhead;
+  for (const nat::VmStatus& vm : host.get_translator().list_vms()) {
+    refusal_summary_.record_refusals(vm.config.gateway_id, host.get_refusal_times().find_times(vm));
+  }
+  refusal_summary_.add_summary(current_time, host_usage);
+  std::size_t encoded_size = kFieldOverhead + host_usage.ByteSizeLong();
   for (proto::VmUsage& usage : usages) {
     encoded_size += usage.ByteSizeLong() + kFieldOverhead;
     if (encoded_size > kMaxStatisticsBytes) {

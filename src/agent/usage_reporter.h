@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/nat/status.h"
+#include "agent/refusal_summary.h"
 #include "protocol/control.pb.h"
 #include "protocol/diagnostics.pb.h"
 
@@ -41,6 +42,7 @@ class UsageReporter {
   void update_borderless_count(const BorderMonitor& borders);
 
   std::map<VmId, RemovedVm> removed_vms_;
+  RefusalSummary refusal_summary_;
   /// The consecutive summaries without a forwarding border, and without a reply between them.
   int borderless_count_ = 0;
   /// BorderMonitor::get_last_reply_time as of the last summary.

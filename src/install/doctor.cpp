@@ -143,11 +143,23 @@ Result<std::string> check_store_member(const NodeConfig& config, Ipv4Address add
   return "voting";
 }
 
+bool has_nonzero_gauge(const std::string& metrics, std::string_view name) {
+  const std::string series = fmt::format("\n{} ", name);
+  return metrics.find(series) != metrics.find(series + "0");
+}
+
+Result<std::string> check_fast_path_blocks(const NodeConfig& config, Ipv4Address address) {
+  BLOCKNAT_ASSIGN_OR_RETURN(response, query_daemon(config, address, "/metrics"));
+  if (has_nonzero_gauge(response.body, "blocknat_fast_path_excluded_addresses")) {
+    return make_error("too low; see BlocknatFastPathBlocksExceeded in the runbook");
+  }
+  return "no address is excluded";
+}
+
 /// The agent's probes test whether the fabric accepts the public addresses as sources.
 Result<std::string> check_egress(const NodeConfig& config, Ipv4Address address) {
   BLOCKNAT_ASSIGN_OR_RETURN(response, query_daemon(config, address, "/metrics"));
-  const std::string series = "\nblocknat_agent_rejected_egress_addresses ";
-  if (response.body.find(series) != response.body.find(series + "0")) {
+  if (has_nonzero_gauge(response.body, "blocknat_agent_rejected_egress_addresses")) {
     return make_error("uses the tunnel; see BlocknatDirectEgressRejected in the runbook");
   }
   return "no public address has failed its probes";
@@ -240,6 +252,8 @@ class SubjectChecker {
     if (config.role == Role::Border) {
       add_finding("IP forwarding", check_ip_forwarding());
       add_finding("condition", check_border_condition(config, address));
+      add_finding("fast-path-blocks", check_fast_path_blocks(config, address),
+                  /*is_advisory=*/true);
     }
     if (config.role == Role::Agent) {
       add_finding("egress", check_egress(config, address), /*is_advisory=*/true);
@@ -274,6 +288,12 @@ void check_router_sessions(const TlsContext& tls, std::vector<Endpoint> api_endp
   const boost::json::value* routing =
       border ? border->at("status").as_object().if_contains("routing") : nullptr;
   if (routing == nullptr || routing->is_null()) {
+    if (const auto* flag =
+            border ? border->at("status").as_object().if_contains("bird_config_outdated") : nullptr;
+        flag != nullptr && flag->as_bool()) {
+      checker.add_finding("BIRD configuration",
+                          make_error("outdated; see BlocknatBirdConfigOutdated in the runbook"));
+    }
     checker.add_finding("router sessions",
                         make_error("not checked: {}", border ? "set `bird-socket` in border.conf"
                                                              : border.error().message),
@@ -337,7 +357,9 @@ Result<std::string> check_readiness(api::ApiClient& client, const boost::json::v
   if (status.at("ready").as_bool()) {
     return summary;
   }
-  if (!status.at("healthy").as_bool()) {
+  // An exhausted pool must not stop an upgrade, during which a controller may lack this field.
+  if (!status.at(status.as_object().contains("nodes_healthy") ? "nodes_healthy" : "healthy")
+           .as_bool()) {
     return make_error("not ready; {}; see `blocknat status`", summary);
   }
   BLOCKNAT_RETURN_IF_ERROR(check_host_progress(client));

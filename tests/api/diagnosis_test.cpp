@@ -69,11 +69,12 @@ TEST(DiagnosisTest, DoesNotPresentTheCurrentLimitAsTheOneThatWasReached) {
   DiagnosisInput input = make_refused_vm({}, "vm_port_limit");
   input.usage.set_last_refusal_reason("vm_port_limit");
   input.gateway.set_max_ports_per_vm(1000);
-  EXPECT_EQ(describe_last_refusal(input),
+  EXPECT_EQ(describe_refusal(input, "vm_port_limit"),
             "the VM reached max_ports_per_vm (now 1000 ports to one destination)");
 
   input.gateway.set_max_ports_per_vm(0);
-  EXPECT_EQ(describe_last_refusal(input), "the VM reached max_ports_per_vm (now unlimited)");
+  EXPECT_EQ(describe_refusal(input, "vm_port_limit"),
+            "the VM reached max_ports_per_vm (now unlimited)");
 }
 
 }  // namespace

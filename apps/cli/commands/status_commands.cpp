@@ -85,6 +85,12 @@ void print_status(const json::value& status) {
     fmt::print("Alert:        {}: {}\n", format_field(alert, "/name"),
                format_field(alert, "/message"));
   }
+  if (const json::value* risks = status.as_object().if_contains("risks")) {
+    for (const json::value& risk : risks->as_array()) {
+      fmt::print("Risk:         {}: {}\n", format_field(risk, "/name"),
+                 format_field(risk, "/message"));
+    }
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <string_view>
 
 #include "agent/nat/config.h"
@@ -74,6 +75,14 @@ struct TranslatorCounters {
   ReasonCounters<ParseStatus> parse_failures;
 };
 
+struct DropRecord {
+  std::uint64_t count = 0;
+  MonotonicTime last_time;
+};
+
+/// By the name of the reason.
+using DropRecords = std::map<std::string_view, DropRecord>;
+
 /// The counters include the kernel's share, and last as long as the VM's table.
 struct VmStatus {
   VmConfig config;
@@ -92,6 +101,8 @@ struct VmStatus {
   RefusalReason last_refusal_reason = RefusalReason::PoolExhausted;
   Endpoint last_refused_destination;
   MonotonicTime last_refusal_time;
+  /// The guest's packets that this agent could not parse.
+  DropRecords drops;
 };
 
 /// Each count is a total of active leases that the VM owns or has a slice of.

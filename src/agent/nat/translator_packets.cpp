@@ -170,8 +170,11 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
         } else if (lookup.is_parsed()) {
           new_flow_count += lookup.vm->translate_outbound(packet, lookup.parsed,
                                                           new_flow_count >= max_new_flow_count);
-        } else if (lookup.status == ParseStatus::UnsupportedProtocol) {
-          lookup.vm->reject_protocol(packet, lookup.parsed);
+        } else {
+          lookup.vm->record_parse_failure(lookup.status);
+          if (lookup.status == ParseStatus::UnsupportedProtocol) {
+            lookup.vm->reject_protocol(packet, lookup.parsed);
+          }
         }
       });
   return new_flow_count;

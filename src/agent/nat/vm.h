@@ -62,6 +62,7 @@ class Vm final : public flow::FlowListener {
   bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
   /// Sends the waiting packets that can open a flow now, and refuses the others.
   void flush_pending_packets();
+  void record_parse_failure(ParseStatus status);
   void reject_protocol(const Packet& packet, const ParsedPacket& parsed);
   /// Returns false if the VM has no record of the packet's tuple under its lease.
   bool translate_inbound(Packet& packet, const ParsedPacket& parsed);
@@ -189,6 +190,7 @@ class Vm final : public flow::FlowListener {
   std::list<PendingPacket> pending_packets_;
   std::uint32_t pending_cost_ = 0;
   TokenBucket remote_error_limiter_;
+  DropRecords drops_;
 };
 
 /// Returns the key under which the flow code knows a TCP, UDP or ICMP echo packet.

@@ -43,7 +43,8 @@ VmStatus Vm::get_status() const {
       .last_refused_destination = {Ipv4Address(state.last_refused_address),
                                    state.last_refused_port},
       .last_refusal_time =
-          std::min(MonotonicTime(Duration(state.last_refusal_ns)), host_.current_time)};
+          std::min(MonotonicTime(Duration(state.last_refusal_ns)), host_.current_time),
+      .drops = drops_};
   std::copy_n(state.refusals, status.refusals.values.size(), status.refusals.values.begin());
   constexpr auto kOutbound = static_cast<std::size_t>(flow::Direction::Outbound);
   constexpr auto kInbound = static_cast<std::size_t>(flow::Direction::Inbound);
@@ -54,6 +55,16 @@ VmStatus Vm::get_status() const {
     status.inbound_bytes += flow::load_shared(lane.bytes[kInbound]);
   }
   return status;
+}
+
+void Vm::record_parse_failure(ParseStatus status) {
+  if (status == ParseStatus::NotIpv4) {
+    return;  // Guests send IPv6 neighbor discovery by default.
+  }
+  const bool is_unsupported =
+      status == ParseStatus::UnsupportedProtocol || status == ParseStatus::UnsupportedIcmpType;
+  DropRecord& record = drops_[is_unsupported ? "unsupported_protocol" : "malformed_packet"];
+  record = {.count = record.count + 1, .last_time = host_.current_time};
 }
 
 void Vm::add_counters(TranslatorCounters& counters) const {

@@ -62,7 +62,8 @@ json::array encode_alerts(ApiContext& context, const Request& request,
           {"name", alert.name},
           {"message",
            is_viewer || !alert.names_gateways ? alert.message : "some tenants cannot connect"},
-          {"outage", alert.is_outage}});
+          {"outage", alert.is_outage},
+          {"capacity", alert.is_capacity_alert}});
     }
   }
   for (const controller::Alert& alert : cluster.alerts) {
@@ -81,6 +82,24 @@ json::array encode_alerts(ApiContext& context, const Request& request,
   return alerts;
 }
 
+json::array encode_risks(ApiContext& context, const Request& request,
+                         std::span<const BorderSummary> borders) {
+  json::array risks;
+  if (context.has_caught_up) {
+    for (const ServiceAlert& risk : list_service_risks(context.control_plane, borders)) {
+      if (!risk.names_gateways || has_access(request.peer->role, Access::Viewer)) {
+        risks.emplace_back(json::object{{"name", risk.name}, {"message", risk.message}});
+      }
+    }
+  }
+  return risks;
+}
+
+bool is_capacity_alert(const json::value& alert) {
+  const json::value* flag = alert.as_object().if_contains("capacity");
+  return flag != nullptr && flag->as_bool();
+}
+
 void get_status(ApiContext& context, const Request& request, const Responder& respond) {
   const controller::ClusterStatus cluster = context.control_plane.get_cluster_status();
   const std::vector<BorderSummary> borders = summarize_borders(context.control_plane);
@@ -93,9 +112,12 @@ void get_status(ApiContext& context, const Request& request, const Responder& re
                           in_sync_border_count == borders.size();
   const bool has_all_controllers =
       std::ranges::all_of(cluster.controllers, &controller::ControllerStatus::is_reachable);
+  const bool are_nodes_healthy = is_serving && has_all_controllers &&
+                                 hosts.connected == hosts.total &&
+                                 std::ranges::all_of(alerts, is_capacity_alert);
   respond(make_json_response({
-      {"healthy",
-       is_serving && has_all_controllers && hosts.connected == hosts.total && alerts.empty()},
+      {"healthy", are_nodes_healthy && alerts.empty()},
+      {"nodes_healthy", are_nodes_healthy},
       {"outage",
        std::ranges::any_of(alerts,
                            [](const json::value& alert) { return alert.at("outage").as_bool(); })},
@@ -116,6 +138,7 @@ void get_status(ApiContext& context, const Request& request, const Responder& re
       {"vms", context.get_resources().get_vms().size()},
       {"blocks", encode_block_counts(count_blocks(context.get_leases()))},
       {"alerts", std::move(alerts)},
+      {"risks", encode_risks(context, request, borders)},
       {"pending_features", encode_pending_features(cluster)},
   }));
 }

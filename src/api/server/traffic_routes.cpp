@@ -58,12 +58,27 @@ json::array encode_destinations(VmScope& scope, const AgentResponses& result, st
   return take_top_rows(std::move(rows), limit);
 }
 
+/// Lists the reason of the last refusal first.
+json::array encode_refusal_reasons(const DiagnosisInput& input) {
+  json::array reasons;
+  for (const auto& [reason, count] : std::map<std::string, std::uint64_t>(
+           input.usage.refusals().begin(), input.usage.refusals().end())) {
+    reasons.emplace(reason == input.usage.last_refusal_reason() ? reasons.begin() : reasons.end(),
+                    json::object{{"reason", reason},
+                                 {"description", describe_refusal(input, reason)},
+                                 {"count", count},
+                                 {"recent", has_recent_refusal(input.usage, reason)}});
+  }
+  return reasons;
+}
+
 json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
                            const AgentResponses& result) {
   json::object row = encode_usage(entry.usage);
   row["name"] = entry.vm.name();
   row["gateway"] = entry.vm.gateway();
   row["host"] = entry.vm.host();
+  row["suspended"] = entry.vm.suspended();
   row["stale"] = !result.responses.contains(HostId(entry.vm.host_uid()));
   const proto::Gateway* gateway =
       context.get_resources().get_gateways().find_by_uid(entry.vm.gateway_uid());
@@ -73,10 +88,12 @@ json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
         .gateway = *gateway,
         .pool = context.control_plane.get_pool_status(GatewayId(gateway->uid())),
         .usage = entry.usage};
-    row["last_refusal"] = json::object{{"reason", entry.usage.last_refusal_reason()},
-                                       {"description", describe_last_refusal(input)},
-                                       {"age_ms", entry.usage.last_refusal_age_ms()},
-                                       {"recent", has_recent_refusal(entry.usage)}};
+    row["last_refusal"] =
+        json::object{{"reason", entry.usage.last_refusal_reason()},
+                     {"description", describe_refusal(input, entry.usage.last_refusal_reason())},
+                     {"age_ms", entry.usage.last_refusal_age_ms()},
+                     {"recent", has_recent_refusal(entry.usage)}};
+    row["refusal_reasons"] = encode_refusal_reasons(input);
   }
   return row;
 }
@@ -188,6 +205,7 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
       .border_outage = describe_border_outage(context.control_plane, borders),
       .are_borders_isolated = are_borders_isolated(context.control_plane, borders),
       .unannounced_addresses = AnnouncedPrefixes(borders).list_missing_addresses(gateway),
+      .border_drops = collect_border_drops(context.get_leases(), vm, borders),
       .has_leader = !cluster.leader.empty(),
       .is_host_connected =
           context.control_plane.get_host_status(HostId(vm.host_uid())).is_connected,

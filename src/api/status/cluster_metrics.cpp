@@ -73,13 +73,11 @@ void collect_pool_metrics(ApiContext& context, const proto::Gateway& gateway,
   writer.add_gauge("blocknat_gateway_leased_blocks", "Blocks leased to hosts.", pool.leased_blocks,
                    labels);
   writer.add_gauge("blocknat_gateway_available_blocks",
-                   "Free blocks that are not reserved for floors.",
-                   pool.free_blocks - std::min(pool.free_blocks, pool.reserved_blocks), labels);
-  const std::uint32_t floor_deficit =
-      gateway.min_ports_per_vm() - std::min(gateway.min_ports_per_vm(), pool.floor_ports_per_vm);
+                   "Free blocks that are not reserved for floors.", count_available_blocks(pool),
+                   labels);
   writer.add_gauge("blocknat_gateway_floor_deficit_ports",
-                   "min_ports_per_vm minus the floor in force.",
-                   pool.host_count == 0 ? 0 : floor_deficit, labels);
+                   "min_ports_per_vm minus the floor in force.", get_floor_deficit(gateway, pool),
+                   labels);
 }
 
 void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,

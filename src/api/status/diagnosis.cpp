@@ -274,40 +274,14 @@ void check_refusals(const DiagnosisInput& input, Findings& findings) {
   }
 }
 
-void check_drops(const DiagnosisInput& input, Findings& findings) {
-  if (input.usage.idle_expired_flows() != 0) {
-    findings.push_back(
-        {false, "idle_expiry",
-         fmt::format("{} established TCP connection(s) were reset after being idle for "
-                     "tcp_established_timeout={}.",
-                     input.usage.idle_expired_flows(),
-                     format_duration(input.gateway.tcp_established_timeout_ms() * 1ms)),
-         fmt::format("Send TCP keepalives more often than that, or raise tcp_established_timeout "
-                     "on gateway {}.",
-                     input.gateway.name())});
-  }
-  const std::uint64_t spoofed_count = input.usage.spoofed_packets();
-  if (spoofed_count != 0 || input.usage.has_last_spoofed_age_ms()) {
-    findings.push_back(
-        {input.usage.created_flows() == 0 || has_recent_spoofing(input.usage),
-         "wrong_source_address",
-         fmt::format(
-             "{} were dropped because their source was not the declared address {}.",
-             spoofed_count != 0 ? fmt::format("{} packet(s)", spoofed_count) : "ARP requests",
-             to_string(Ipv4Address(input.vm.address()))),
-         "Make the VM's `address` and the address inside the guest agree, or declare the guest's "
-         "other addresses in `additional_prefixes`."});
-  }
-}
-
 }  // namespace
 
 std::string format_endpoint(std::uint32_t address, std::uint32_t port) {
   return to_string(Endpoint{Ipv4Address(address), static_cast<std::uint16_t>(port)});
 }
 
-std::string describe_last_refusal(const DiagnosisInput& input) {
-  return explain_refusal(input, input.usage.last_refusal_reason()).cause;
+std::string describe_refusal(const DiagnosisInput& input, const std::string& reason) {
+  return explain_refusal(input, reason).cause;
 }
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {

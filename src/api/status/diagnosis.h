@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "api/status/border_drops.h"
 #include "controller/interface/control_plane.h"
 #include "protocol/diagnostics.pb.h"
 
@@ -21,6 +22,7 @@ struct DiagnosisInput {
   bool are_borders_isolated = false;
   /// The gateway's addresses that no border announces.
   std::vector<std::string> unannounced_addresses;
+  BorderDrops border_drops;
   bool has_leader = true;
   bool is_host_connected = true;
   /// See LeaseMap::do_new_addresses_need_probation.
@@ -43,7 +45,10 @@ struct Finding {
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input);
 
 /// Completes "it was refused because ...". It needs only `vm`, `gateway`, `pool` and `usage`.
-std::string describe_last_refusal(const DiagnosisInput& input);
+std::string describe_refusal(const DiagnosisInput& input, const std::string& reason);
+
+/// Adds the findings on packets that the host or a border has dropped.
+void check_drops(const DiagnosisInput& input, std::vector<Finding>& findings);
 
 std::string format_endpoint(std::uint32_t address, std::uint32_t port);
 

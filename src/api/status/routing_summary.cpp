@@ -41,6 +41,10 @@ std::optional<std::string> find_forwarding_obstacle(const BorderSummary& border)
   return std::nullopt;
 }
 
+bool has_outdated_bird_config(const BorderSummary& border) {
+  return border.health.condition() == "healthy" && !border.health.has_routing_state();
+}
+
 std::optional<Duration> get_detection_time(const BorderSummary& border) {
   std::optional<Duration> longest;
   for (const proto::RouterSession& session : border.health.routing().sessions()) {
@@ -62,6 +66,13 @@ std::vector<controller::Alert> list_router_problems(const BorderSummary& border)
     problems.push_back(
         {"RouterSessionDown",
          fmt::format("BIRD on {} is not running, or has no BGP session configured", name)});
+  }
+  if (has_outdated_bird_config(border)) {
+    problems.push_back({"BirdConfigOutdated",
+                        fmt::format("BIRD on {} lacks some of the four BFD sessions with the "
+                                    "daemon, so the border can attract replies while it is cut "
+                                    "off; install the current blocknat.conf and bird.conf",
+                                    name)});
   }
   for (const proto::RouterSession& session : routing.sessions()) {
     const Duration detection_time = session.detection_time_ms() * 1ms;

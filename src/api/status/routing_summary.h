@@ -39,4 +39,7 @@ class AnnouncedPrefixes {
   std::set<std::uint32_t> lengths_;
 };
 
+/// Returns whether BIRD has only some of its BFD sessions with the border's daemon.
+bool has_outdated_bird_config(const BorderSummary& border);
+
 }  // namespace blocknat::api

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "api/status/routing_summary.h"
 #include "protocol/diagnostics.pb.h"
@@ -52,32 +53,67 @@ void add_gateway_alerts(controller::ControlPlane& control_plane,
   }
 }
 
-void add_host_alerts(controller::ControlPlane& control_plane,
-                     std::span<const BorderSummary> borders, Alerts& alerts) {
-  // Without a border that is known to forward, the fault is not the hosts'.
-  if (std::ranges::all_of(borders, [](const BorderSummary& border) {
-        return find_forwarding_obstacle(border).has_value();
-      })) {
-    return;
-  }
+/// What the connected hosts with VMs report.
+struct HostProblems {
+  std::vector<std::string> borderless_hosts;
+  std::vector<std::string> refusing_hosts;
+  std::set<std::string> exhausted_gateways;
+};
+
+HostProblems collect_host_problems(controller::ControlPlane& control_plane) {
   const ResourceSet& resources = control_plane.get_state().get_resources();
-  std::vector<std::string> names;
+  HostProblems problems;
   for (const proto::Host& host : resources.get_hosts()) {
     if (resources.get_host_vm_uids(host.uid()).empty()) {
       continue;
     }
     const controller::HostStatus status = control_plane.get_host_status(HostId(host.uid()));
-    proto::HostConnectivity connectivity;
-    if (status.is_connected && connectivity.ParseFromString(status.statistics) &&
-        connectivity.lacks_border()) {
-      names.push_back(host.name());
+    proto::HostSummary summary;
+    if (!status.is_connected || !summary.ParseFromString(status.statistics)) {
+      continue;
+    }
+    if (summary.lacks_border()) {
+      problems.borderless_hosts.push_back(host.name());
+    }
+    if (!summary.lasting_refusal_reasons().empty()) {
+      problems.refusing_hosts.push_back(
+          fmt::format("{} ({})", host.name(), fmt::join(summary.lasting_refusal_reasons(), ", ")));
+    }
+    for (const std::uint32_t gateway_uid : summary.exhausted_gateway_uids()) {
+      if (const proto::Gateway* gateway = resources.get_gateways().find_by_uid(gateway_uid)) {
+        problems.exhausted_gateways.insert(gateway->name());
+      }
     }
   }
-  if (!names.empty()) {
+  return problems;
+}
+
+void add_host_alerts(controller::ControlPlane& control_plane,
+                     std::span<const BorderSummary> borders, Alerts& alerts) {
+  const HostProblems problems = collect_host_problems(control_plane);
+  // Without a border that is known to forward, the fault is not the hosts'.
+  if (!problems.borderless_hosts.empty() &&
+      !std::ranges::all_of(borders, [](const BorderSummary& border) {
+        return find_forwarding_obstacle(border).has_value();
+      })) {
     alerts.push_back({.name = "HostWithoutBorder",
                       .message = "tenants cannot connect from hosts that reach no border: " +
-                                 summarize_items(names, ", "),
+                                 summarize_items(problems.borderless_hosts, ", "),
                       .is_outage = true});
+  }
+  if (const auto& names = problems.exhausted_gateways; !names.empty()) {
+    alerts.push_back(
+        {.name = "PoolExhausted",
+         .message = "gateways had no block left for some connections in the last 5 minutes: " +
+                    summarize_items(std::vector(names.begin(), names.end()), ", "),
+         .names_gateways = true,
+         .is_capacity_alert = true});
+  }
+  if (!problems.refusing_hosts.empty()) {
+    alerts.push_back({.name = "HostRefusingConnections",
+                      .message = "hosts have been refusing connections for 2 minutes: " +
+                                 summarize_items(problems.refusing_hosts, ", "),
+                      .is_capacity_alert = true});
   }
 }
 
@@ -117,6 +153,58 @@ std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_
   add_host_alerts(control_plane, borders, alerts);
   add_border_alerts(borders, !resources.get_hosts().empty(), alerts);
   return alerts;
+}
+
+std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_plane,
+                                             std::span<const BorderSummary> borders) {
+  std::vector<std::string> low_pools;
+  std::vector<std::string> reduced_floors;
+  for (const proto::Gateway& gateway : control_plane.get_state().get_resources().get_gateways()) {
+    const controller::PoolStatus pool = control_plane.get_pool_status(GatewayId(gateway.uid()));
+    if (10 * count_available_blocks(pool) < 3 * std::uint64_t{pool.total_blocks}) {
+      low_pools.push_back(gateway.name());
+    }
+    if (get_floor_deficit(gateway, pool) != 0) {
+      reduced_floors.push_back(gateway.name());
+    }
+  }
+  std::vector<std::string> small_tables;
+  std::vector<std::string> overloaded_borders;
+  for (const BorderSummary& border : borders) {
+    if (border.health.excluded_address_count() != 0) {
+      small_tables.push_back(border.border->name());
+    }
+    if (border.health.is_overloaded()) {
+      overloaded_borders.push_back(border.border->name());
+    }
+  }
+  Alerts risks;
+  const auto add_risk = [&](const char* name, const char* description,
+                            const std::vector<std::string>& subjects, bool names_gateways) {
+    if (!subjects.empty()) {
+      risks.push_back(
+          {.name = name,
+           .message = fmt::format("{}: {}", description, summarize_items(subjects, ", ")),
+           .names_gateways = names_gateways});
+    }
+  };
+  add_risk("PoolLow", "gateways have under 30% of their blocks available", low_pools, true);
+  add_risk("FloorReduced", "gateways cannot guarantee min_ports_per_vm", reduced_floors, true);
+  add_risk("FastPathBlocksExceeded",
+           "borders forward some addresses in user space, because --fast-path-blocks is too low",
+           small_tables, false);
+  add_risk("BorderOverloaded", "borders dropped packets under overload in the last minute",
+           overloaded_borders, false);
+  return risks;
+}
+
+std::uint64_t count_available_blocks(const controller::PoolStatus& pool) {
+  return pool.free_blocks - std::min(pool.free_blocks, pool.reserved_blocks);
+}
+
+std::uint32_t get_floor_deficit(const proto::Gateway& gateway, const controller::PoolStatus& pool) {
+  const std::uint32_t declared_floor = pool.host_count == 0 ? 0 : gateway.min_ports_per_vm();
+  return declared_floor - std::min(declared_floor, pool.floor_ports_per_vm);
 }
 
 bool are_borders_isolated(controller::ControlPlane& control_plane,

@@ -138,21 +138,23 @@ json::object encode_status(ApiContext& context, const proto::Border& border) {
   const std::vector<BorderSummary> summaries = summarize_borders(context.control_plane);
   const BorderSummary& summary = *std::ranges::find(summaries, &border, &BorderSummary::border);
   const controller::BorderStatus& report = summary.report;
-  return {
-      {"state", summary.state},
-      {"in_sync", summary.is_in_sync},
-      {"version", encode_release(report.release)},
-      {"condition", summary.health.condition()},
-      {"forwarding", !find_forwarding_obstacle(summary)},
-      {"detection_time", encode_optional_age(get_detection_time(summary))},
-      {"routing", encode_routing(summary)},
-      {"drain_requested", border.drained()},
-      {"lag", format_age(report.lag)},
-      {"last_report_age",
-       encode_optional_age(report.name.empty() ? std::nullopt : std::optional(report.report_age))},
-      {"applied_sequence", report.applied_revision.sequence},
-      {"durable_sequence", report.durable_revision.sequence},
-      {"lease_digest", format_digest(report.lease_digest)}};
+  const auto if_reported = [&](json::value value) {
+    return report.name.empty() ? json::value() : std::move(value);
+  };
+  return {{"state", summary.state},
+          {"in_sync", summary.is_in_sync},
+          {"version", encode_release(report.release)},
+          {"condition", summary.health.condition()},
+          {"forwarding", !find_forwarding_obstacle(summary)},
+          {"detection_time", encode_optional_age(get_detection_time(summary))},
+          {"routing", encode_routing(summary)},
+          {"bird_config_outdated", has_outdated_bird_config(summary)},
+          {"drain_requested", border.drained()},
+          {"lag", if_reported(json::value(format_age(report.lag)))},
+          {"last_report_age", if_reported(json::value(format_age(report.report_age)))},
+          {"applied_sequence", if_reported(report.applied_revision.sequence)},
+          {"durable_sequence", if_reported(report.durable_revision.sequence)},
+          {"lease_digest", format_digest(report.lease_digest)}};
 }
 
 json::object encode_status(ApiContext& context, const proto::Host& host) {

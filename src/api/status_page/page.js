@@ -9,6 +9,7 @@ const CELL_GAP_PIXELS = 3;
 const ADDRESSES_PER_PAGE = 8;
 const MAX_GATEWAY_ROWS = 200;
 const MAX_TOP_ROWS = 5;
+const MAX_REFUSAL_ROWS = 50;
 
 let gateways = [];
 /** The gateway that is selected while the URL names none. It is chosen once. */
@@ -54,9 +55,8 @@ function createBadge(text, isHealthy) {
   return createElement("span", {className: `badge ${isHealthy ? "healthy" : "unhealthy"}`}, text);
 }
 
-/** A long name is cut, and shown whole on hover. */
 function createName(name, tag = "span", properties = {}) {
-  return createElement(tag, {className: "name", title: name, ...properties}, name);
+  return createElement(tag, {className: "name", ...properties}, name);
 }
 
 function createGatewayLink(name, isCurrent = false) {
@@ -84,10 +84,10 @@ function renderTable(id, rows, columns, emptyText = "None") {
 }
 
 /** `rows` has an extra row if the list is cut. `warnings` say whose rows are missing or old. */
-function renderTopTable(id, notesId, rows, warnings, columns) {
-  renderTable(id, rows.slice(0, MAX_TOP_ROWS), columns, warnings.length ? "Unknown" : "None");
+function renderTopTable(id, notesId, rows, warnings, columns, maxRowCount = MAX_TOP_ROWS) {
+  renderTable(id, rows.slice(0, maxRowCount), columns, warnings.length ? "Unknown" : "None");
   getElement(notesId).textContent = [
-    ...(rows.length > MAX_TOP_ROWS ? [`Only the first ${MAX_TOP_ROWS} are listed.`] : []),
+    ...(rows.length > maxRowCount ? [`Only the first ${maxRowCount} are listed.`] : []),
     ...warnings.map((warning) => `Incomplete: ${warning}.`),
   ].join(" ");
 }
@@ -126,7 +126,7 @@ function createUnknownTile(label) {
 function renderSummary(status) {
   health = {
     word: status.outage ? "outage" : status.healthy && !status.staleReason ? "healthy" : "degraded",
-    messages: status.alerts.map((alert) => `${alert.name}: ${alert.message}`),
+    messages: [...status.alerts, ...status.risks ?? []].map((alert) => `${alert.name}: ${alert.message}`),
     isOutdated: false,
   };
   renderHealth();
@@ -264,8 +264,10 @@ function describeGateway(gateway, isKnown) {
     `${gateway.status.floor_ports_per_vm} ports per VM`;
 }
 
-function createStaleName(name, isStale) {
-  return createElement("span", {}, createName(name), ...(isStale ? [" ", createBadge("stale", false)] : []));
+/** Each key of `flags` whose value is true becomes a badge after the name. */
+function createFlaggedName(name, flags) {
+  return createElement("span", {}, createName(name),
+    ...Object.keys(flags).filter((text) => flags[text]).flatMap((text) => [" ", createBadge(text, false)]));
 }
 
 /** Without `isKnown`, no current answer says whether the selected gateway exists. */
@@ -277,8 +279,8 @@ function renderGatewayDetails({gateway, blockMaps = [], top, isKnown = true}) {
   getElement("gateway-summary").className = !gateway && isKnown && getSelectedName() ? "unhealthy" : "secondary";
   renderAddresses(gateway, blockMaps);
   renderTopTable("top-vms", "top-vm-notes", vms, warnings, {
-    "VM": (vm) => createName(vm.name),
-    "Host": (vm) => createStaleName(vm.host, vm.stale),
+    "VM": (vm) => createFlaggedName(vm.name, {suspended: vm.suspended}),
+    "Host": (vm) => createFlaggedName(vm.host, {stale: vm.stale}),
     "Live flows": (vm) => vm.live_flows,
     "Held": (vm) => vm.held_tuples,
     "Created": (vm) => vm.created_flows,
@@ -297,28 +299,25 @@ function renderBorders(borders) {
     "Border": ({name}) => createName(name),
     "State": ({status}) => createBadge(status.state === "up" && !status.forwarding ? "not forwarding" : status.state,
       status.in_sync && status.forwarding),
-    "Revision": ({status}) => status.applied_sequence,
-    "Lag": ({status}) => status.lag,
+    "Revision": ({status}) => status.applied_sequence ?? "unknown",
+    "Lag": ({status}) => status.lag ?? "unknown",
   });
 }
 
-function createLastRefusalCell({last_refusal: refusal, refusals, refused}) {
-  if (!refusal) {
-    return "-";
-  }
-  const reasonCount = refusals[refusal.reason] ?? 0;
-  return createElement("span", {className: refusal.recent ? "unhealthy" : "secondary"},
-    `${formatAge(refusal.age_ms)}, because ${refusal.description}` +
-    (reasonCount < refused ? `; ${formatCount(reasonCount)} of the ${formatCount(refused)} had this reason` : ""));
+function createReasonsCell({last_refusal: last, refusal_reasons: reasons = []}) {
+  return createElement("span", {}, ...reasons.map(({reason, description, count, recent}, index) =>
+    createElement(index === 0 ? "span" : "p", {className: recent ? "unhealthy" : "secondary"},
+      `${reason === last.reason ? formatAge(last.age_ms) : "earlier"}, because ${description}` +
+      (reasons.length > 1 ? ` (${formatCount(count)})` : ""))));
 }
 
 function renderRefusals({vms, warnings}) {
   renderTopTable("refusals", "refusal-notes", vms, warnings, {
-    "VM": (vm) => createStaleName(vm.name, vm.stale),
+    "VM": (vm) => createFlaggedName(vm.name, {suspended: vm.suspended, stale: vm.stale}),
     "Gateway": (vm) => createGatewayLink(vm.gateway),
     "Refused": (vm) => vm.refused,
-    "Last refusal": createLastRefusalCell,
-  });
+    "Reasons": createReasonsCell,
+  }, MAX_REFUSAL_ROWS);
 }
 
 /** Returns the body, with `staleReason` set if the answer may be out of date. */
@@ -362,7 +361,7 @@ async function fetchTables() {
   const [borders, gatewayList, refused] = await Promise.all([
     fetchAllPages("borders", "borders"),
     fetchAllPages("gateways", "gateways"),
-    fetchJson("top", {sort: "refused", limit: MAX_TOP_ROWS + 1}),
+    fetchJson("top", {sort: "refused", limit: MAX_REFUSAL_ROWS + 1}),
   ]);
   gateways = gatewayList.items.sort((left, right) => getUrgency(right) - getUrgency(left));
   defaultGatewayName ??= gateways[0]?.name;

@@ -267,6 +267,10 @@ void Forwarder::handle_uplink_packets(PacketBatch packets, MonotonicTime current
   }
   bytes = bytes.first(parsed.total_length);
   if (parsed.is_fragment) {
+    if (parsed.kind == PacketKind::Udp && omits_udp_checksum(bytes)) {
+      shared_state_.get_unverifiable_datagrams().record_datagram(
+          {parsed.destination, parsed.source, current_time_});
+    }
     route_fragment(bytes);
     return;
   }

@@ -12,6 +12,7 @@
 #include "border/forwarding/recent_drops.h"
 #include "border/forwarding/relay_table.h"
 #include "border/forwarding/revocation_index.h"
+#include "border/forwarding/unverifiable_datagram_log.h"
 #include "border/forwarding/witness_mailbox.h"
 #include "packet/fragments.h"
 #include "protocol/tunnel.h"
@@ -88,6 +89,7 @@ class SharedState {
   void record_kernel_echo(HostId host_id);
   std::vector<HostId> take_forwarding_hosts();
 
+  UnverifiableDatagramLog& get_unverifiable_datagrams() { return unverifiable_datagrams_; }
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
   RecentDrops& get_recent_drops() { return recent_drops_; }
 
@@ -148,6 +150,7 @@ class SharedState {
   boost::unordered_flat_map<HostId, MonotonicTime> kernel_echo_deadlines_;
   boost::unordered_flat_set<HostId> forwarding_hosts_;
   RelayTable relay_table_;
+  UnverifiableDatagramLog unverifiable_datagrams_;
   WitnessMailbox witness_mailbox_;
   RecentDrops recent_drops_;
   std::atomic<bool> is_idle_ = false;

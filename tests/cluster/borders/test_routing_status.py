@@ -130,3 +130,15 @@ def test_border_is_ready_only_while_bird_announces_it(routed):
     wait_until(lambda: get_readiness().startswith("ok"), timeout=40)
     routed.stop_bird("router")
     wait_until(lambda: get_readiness().startswith("not announced"))
+
+
+def test_bird_configuration_without_all_four_sessions_is_reported(routed):
+    routed.stop_bird("border-0")
+    for command in "kill", "start":
+        routed.cluster.run_cli("dev", command, "border-0")
+    routed.daemons["border-0"] = start_bird(
+        routed.cluster, "border-0", re.sub(r"protocol static nat_connected [^}]*}", "", make_border_config(0)))
+
+    assert "border-0" in routed.wait_for_alerts("BirdConfigOutdated")["BirdConfigOutdated"]
+    result, detail = routed.check_router_sessions()
+    assert result == "failed" and "install the current blocknat.conf" in detail

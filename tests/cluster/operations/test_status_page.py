@@ -168,6 +168,33 @@ def test_page_marks_old_refusals_and_missing_destinations(cluster, ui_endpoint, 
     wait_for_text(browser, "refusals", r"vm-0\s+stale")
 
 
+def test_page_shows_every_reason_whole_names_and_a_border_without_a_report(cluster, ui_endpoint, browser):
+    api = ApiSession(cluster)
+    names = [f"a-long-name-that-differs-only-at-its-end-{index}" for index in range(6)]
+    api.send_request("POST", "/v1/apply", {
+        "vms": [{"name": name, "gateway": "blog", "host": "host-1", "address": "10.0.0.7", "interface": f"port{index}"}
+                for index, name in enumerate(names)],
+        "borders": [{"name": "border-9", "underlay": "10.255.0.9:6081"}]})
+    api.update_resource("/v1/gateways/blog", denied_destinations=[{"protocol": "tcp"}])
+    server = TcpServer(cluster)
+    for name in names:
+        wait_until(lambda: cluster.run_cli("dev", "exec", name, "--", "true", check=False).returncode == 0)
+        wait_until(lambda: not server.open_pairs(name) and api.get(f"/v1/top?vm={name}&sort=refused")["vms"])
+    cluster.run_cli("vm", "suspend", names[0], "--wait")
+    assert server.open_pairs(names[0]) == []
+
+    browser.get(f"http://{ui_endpoint}/")
+
+    wait_for_text(browser, "refusals", rf"{names[0]}\s+suspended\s+blog\s+\d+\s+.* ago, because the VM was suspended "
+                                       r"\(1\)\s+earlier, because gateway blog denies the destination")
+    assert get_text(browser, "refusals").count("denies the destination") == len(names)
+    assert browser.execute_script("return [...document.querySelectorAll('.name')]"
+                                  ".every((element) => element.scrollWidth <= element.clientWidth)")
+    wait_for_text(browser, "borders", r"border-9\s+down\s+unknown\s+unknown")
+    assert re.search(r"border-9 .* down +no +- +- +- +-", cluster.run_cli("get", "borders").stdout)
+    assert browser.get_log("browser") == []
+
+
 def test_page_says_that_a_list_is_cut(cluster, ui_endpoint, browser):
     servers = [TcpServer(cluster) for _ in range(6)]
     pairs = [server.open_pairs("vm-0") for server in servers]
