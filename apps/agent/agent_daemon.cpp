@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/probation_handover.h"
 #include "agent_runtime/handover.h"
 #include "agent_runtime/monitoring.h"
 #include "base/version.h"
@@ -11,8 +10,6 @@
 
 namespace blocknat::agent {
 namespace {
-
-constexpr std::uint32_t kHandoverFormatVersion = 2;
 
 /// `inherited_descriptor` is -1 if there is none.
 Result<std::unique_ptr<DatagramSocket>> open_socket(const DatagramSocketOptions& options,
@@ -60,11 +57,12 @@ void AgentDaemon::handle_device_loss(VmId vm_id) {
 Result<std::unique_ptr<AgentDaemon>> AgentDaemon::start(
     EventLoop& loop, Configuration configuration, const proto::HandoverProcess* inherited_state) {
   if (inherited_state != nullptr &&
-      inherited_state->core().format_version() != kHandoverFormatVersion) {
+      inherited_state->core().format_version() != AgentCore::kHandoverFormatVersion) {
     return make_error(
         "cannot take over from an agent with handover format_version={}, expected {}: the oldest "
         "release that upgrades live is {}",
-        inherited_state->core().format_version(), kHandoverFormatVersion, kOldestLiveRelease);
+        inherited_state->core().format_version(), AgentCore::kHandoverFormatVersion,
+        kOldestLiveRelease);
   }
   std::unique_ptr<AgentDaemon> daemon(new AgentDaemon(loop, std::move(configuration)));
   BLOCKNAT_RETURN_IF_ERROR(daemon->initialize(inherited_state));
@@ -126,17 +124,9 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
 }
 
 proto::HandoverProcess AgentDaemon::export_state() {
-  call_core(&AgentCore::flush_pending_packets);
   proto::HandoverProcess state;
-  state.mutable_core()->set_format_version(kHandoverFormatVersion);
-  state.mutable_core()->set_export_time_ns(get_monotonic_time().time_since_epoch().count());
-  export_flood_limits(core_->get_flood_limits(), *state.mutable_core());
-  for (const auto& host : core_->get_hosts()) {
-    export_probations(*host, *state.mutable_core());
-  }
-  for (const BorderId border_id : core_->get_borders().list_failed_borders()) {
-    state.mutable_core()->add_failed_border_ids(border_id.get_value());
-  }
+  *state.mutable_core() = core_->export_state(get_monotonic_time());
+  apply_core_changes();
   state.set_lock_descriptor(host_lock_->get_descriptor());
   state.set_tunnel_descriptor(tunnel_socket_->get_descriptor());
   state.set_link_descriptor(link_socket_ ? link_socket_->get_descriptor() : -1);
@@ -216,10 +206,10 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
                      .dead_process_nonces = host_lock_->get_dead_nonces(name),
                      .translator = configuration_.translator});
   }
-  std::optional<proto::HandoverHost> checkpoint;
+  SavedState saved_state;
   if (memory_) {
-    checkpoint = memory_->load_checkpoint(hosts.front().name);
-    if (checkpoint) {
+    saved_state.checkpoint = memory_->load_checkpoint(hosts.front().name);
+    if (saved_state.checkpoint) {
       memory_->record_resume_start();
     } else {
       memory_->erase();
@@ -238,21 +228,14 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
                 get_monotonic_time());
   if (inherited_state != nullptr) {
     devices_.import_devices(*inherited_state);
-    core_->get_flood_limiter().set_limits(import_flood_limits(inherited_state->core()));
+    saved_state.handover = inherited_state->core();
   }
   devices_.start_resumption(memory_ ? memory_->load_flow_owners() : proto::FlowOwners());
-  if (checkpoint && checkpoint->incarnation() != 0) {
-    BLOCKNAT_RETURN_IF_ERROR(core_->resume_host(0, *checkpoint, get_monotonic_time()));
+  if (saved_state.checkpoint && saved_state.checkpoint->incarnation() == 0) {
+    saved_state.checkpoint.reset();
   }
+  BLOCKNAT_RETURN_IF_ERROR(core_->import_state(saved_state, get_monotonic_time()));
   devices_.finish_resumption();
-  if (inherited_state != nullptr) {
-    for (const auto& host : core_->get_hosts()) {
-      import_probations(inherited_state->core(), *host);
-    }
-    for (const std::uint32_t border_id : inherited_state->core().failed_border_ids()) {
-      core_->assume_border_failure(BorderId(border_id), get_monotonic_time());
-    }
-  }
   if (memory_) {
     memory_->record_resume_end();
   }

@@ -45,7 +45,7 @@ class AgentDaemon final : private AgentEnvironment {
   }
 
   using ReloadHandler = std::function<proto::ReloadStatus(std::uint64_t reload_id)>;
-  /// Must be called before `loop` runs. See AgentEnvironment::request_reload.
+  /// Must be called before `loop` runs. See ControlChannel::request_reload.
   void set_reload_handler(ReloadHandler handler) { reload_handler_ = std::move(handler); }
 
  private:

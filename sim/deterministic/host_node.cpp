@@ -92,8 +92,9 @@ void HostNode::receive_vm_packet(const std::string& interface, std::span<std::ui
 
 void HostNode::upgrade_agent() {
   get_world().trace("{} hands over to a new process", get_name());
+  const proto::HandoverState handover = core_->export_state(get_time());
   close_session();
-  create_core();
+  create_core(handover);
 }
 
 void HostNode::start_process(DiskState disk_state) {
@@ -102,7 +103,7 @@ void HostNode::start_process(DiskState disk_state) {
   if (disk_state != DiskState::Own) {
     checkpoint_.Clear();
   }
-  create_core();
+  create_core({});
 }
 
 void HostNode::end_process(bool is_power_loss) {
@@ -115,11 +116,11 @@ void HostNode::end_process(bool is_power_loss) {
   core_.reset();
 }
 
-void HostNode::create_core() {
+void HostNode::create_core(const proto::HandoverState& handover) {
   World& world = get_world();
   core_.reset();
   interfaces_.clear();
-  const proto::HandoverHost checkpoint = checkpoint_;
+  const agent::SavedState saved_state{checkpoint_, handover};
   const bool is_resuming = has_boot_memory();
   if (!is_resuming) {
     table_store_ = {};
@@ -136,7 +137,7 @@ void HostNode::create_core() {
                 get_time());
   if (is_resuming) {
     world.count_event("agents that resumed their flows");
-    if (const Status status = core_->resume_host(0, checkpoint, get_time()); !status) {
+    if (const Status status = core_->import_state(saved_state, get_time()); !status) {
       world.report_violation("failed_restart: {}: {}", get_name(), status.error().message);
     }
   }

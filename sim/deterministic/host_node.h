@@ -49,8 +49,25 @@ class HostNode final : public Node, agent::AgentEnvironment {
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override;
   std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) override;
   void log_event(std::string_view message) override;
+  Duration query_boot_time(MonotonicTime time) const override { return time.time_since_epoch(); }
 
-  void create_core();
+  // The simulation has no reload command, stored declaration, device fault, socket overflow, kernel
+  // program or flow log.
+  proto::ReloadStatus request_reload(std::uint64_t /*reload_id*/) override { return {}; }
+  void save_declaration(agent::HostIndex /*index*/, const proto::HostConfig& /*config*/) override {}
+  void update_device(const proto::Vm& /*vm*/) override {}
+  std::string get_device_error(VmId /*vm_id*/) const override { return {}; }
+  std::optional<MonotonicTime> find_undeclared_request_time(VmId /*vm_id*/) const override {
+    return std::nullopt;
+  }
+  bool is_opening_devices() const override { return false; }
+  void flush_devices() override {}
+  std::uint64_t query_tunnel_loss_count() const override { return 0; }
+  void visit_kernel_first_packets(const agent::FirstPacketVisitor& /*visit*/) const override {}
+  void record_flow_event(nat::FlowEvent /*event*/, const nat::FlowInfo& /*flow*/,
+                         const proto::Vm& /*vm*/) override {}
+
+  void create_core(const proto::HandoverState& handover);
   void record_stream_arrivals(const Datagram& datagram);
   /// Returns false if the frame must use the tunnel.
   bool send_directly(const tunnel::Frame& frame);

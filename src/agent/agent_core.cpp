@@ -116,21 +116,6 @@ MonotonicTime AgentCore::get_next_deadline() const {
                                               repeat_schedule_.get_next_deadline()}));
 }
 
-Status AgentCore::resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
-                              MonotonicTime current_time) {
-  BLOCKNAT_RETURN_IF_ERROR(hosts_.at(host_index)->resume(checkpoint, current_time));
-  borders_.assume_inherited_relays(current_time);
-  index_host(host_index);
-  schedule_host(host_index, current_time);
-  apply_border_changes(current_time);
-  return {};
-}
-
-void AgentCore::assume_border_failure(BorderId border_id, MonotonicTime current_time) {
-  borders_.assume_failure(border_id, current_time);
-  apply_border_changes(current_time);
-}
-
 void AgentCore::apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,
                                          MonotonicTime current_time) {
   hosts_.at(host_index)->apply_stored_declaration(config, current_time);

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <queue>
 #include <span>
 #include <vector>
@@ -32,6 +33,15 @@ struct AgentCounters {
   std::uint64_t repeated_packets = 0;
 };
 
+/// What an agent inherits beside the VMs' tables, which are in HostOptions::table_store.
+struct SavedState {
+  /// The last PersistentStore::save_checkpoint of the first host, if that has an incarnation.
+  std::optional<proto::HandoverHost> checkpoint;
+  /// What changes too often for a checkpoint. It is empty after a crash, so each absent part must
+  /// mean the safe assumption: a probation starts again, for example.
+  proto::HandoverState handover;
+};
+
 /// All protocol logic of one agent process: one or more hosts that share a tunnel socket and a
 /// stand-in link. It performs no I/O and is single-threaded. Every method flushes its output before
 /// it returns, and may change get_next_deadline. `current_time` never decreases.
@@ -43,6 +53,8 @@ class AgentCore {
   static constexpr Duration kDiscardStallDuration = 1s;
   /// An interval in which the tunnel socket lost datagrams counts toward no UDP or ICMP hold.
   static constexpr Duration kLossCheckInterval = 100ms;
+  /// The `format_version` of export_state.
+  static constexpr std::uint32_t kHandoverFormatVersion = 2;
 
   /// `link_sink` may be null. The sinks and `environment` outlive the core.
   AgentCore(std::vector<HostOptions> hosts, AgentEnvironment& environment,
@@ -79,21 +91,21 @@ class AgentCore {
       return host->get_translator().has_recent_fragment(current_time);
     });
   }
-  void flush_pending_packets(MonotonicTime current_time);
 
   void handle_timeout(MonotonicTime current_time);
   /// At most one second after the last call.
   MonotonicTime get_next_deadline() const;
 
-  /// See the methods of HostAgent.
-  Status resume_host(HostIndex host_index, const proto::HandoverHost& checkpoint,
-                     MonotonicTime current_time);
+  /// Sends or refuses the pending packets, and returns SavedState::handover for a reload.
+  proto::HandoverState export_state(MonotonicTime current_time);
+  /// Continues after a crash or a reload. Requires a new core, which must be discarded after an
+  /// error.
+  Status import_state(const SavedState& state, MonotonicTime current_time);
+  /// See HostAgent::apply_stored_declaration.
   void apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,
                                 MonotonicTime current_time);
 
   const std::vector<std::unique_ptr<HostAgent>>& get_hosts() const { return hosts_; }
-  /// See BorderMonitor::assume_failure. Call it after resume_host.
-  void assume_border_failure(BorderId border_id, MonotonicTime current_time);
   const BorderMonitor& get_borders() const { return borders_; }
   const BorderSelection& get_border_selection() const { return border_selector_.get_selection(); }
   const AgentCounters& get_counters() const { return counters_; }
@@ -113,6 +125,7 @@ class AgentCore {
   // agent_core.cpp
   /// Accounts for a stall. Returns false if the packets in hand must be discarded.
   bool begin_event(MonotonicTime current_time);
+  void flush_pending_packets(MonotonicTime current_time);
   void check_tunnel_loss(MonotonicTime current_time);
   void finish_event(MonotonicTime current_time);
   void run_host(HostIndex host_index, MonotonicTime current_time);

@@ -22,9 +22,8 @@ std::uint32_t to_sequence(MonotonicTime time) {
 
 }  // namespace
 
-BorderMonitor::BorderMonitor(Bundler& tunnel, BorderSelector& selector,
-                             AgentEnvironment& environment)
-    : tunnel_(tunnel), selector_(selector), environment_(environment) {}
+BorderMonitor::BorderMonitor(Bundler& tunnel, BorderSelector& selector, EventLog& log)
+    : tunnel_(tunnel), selector_(selector), log_(log) {}
 
 void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosition revision) {
   if (revision < membership_revision_) {
@@ -501,7 +500,7 @@ void BorderMonitor::update_health(Border& border) {
   border.health = health;
   publish_change();
   if (log_budget_.try_consume_token(current_time_, kLogRate)) {
-    environment_.log_event(fmt::format("border={} health={}", border.name, to_string(health)));
+    log_.log_event(fmt::format("border={} health={}", border.name, to_string(health)));
   }
 }
 

@@ -36,7 +36,7 @@ class BorderMonitor {
   static constexpr Duration kCongestionPeriod = 5s;
 
   /// Updates `selector` whenever get_generation increases.
-  BorderMonitor(Bundler& tunnel, BorderSelector& selector, AgentEnvironment& environment);
+  BorderMonitor(Bundler& tunnel, BorderSelector& selector, EventLog& log);
 
   /// Replaces the membership, unless a newer revision has been applied.
   void set_borders(const proto::HostConfig& config, tunnel::LogPosition revision);
@@ -156,7 +156,7 @@ class BorderMonitor {
 
   Bundler& tunnel_;
   BorderSelector& selector_;
-  AgentEnvironment& environment_;
+  EventLog& log_;
   std::vector<Border> borders_;
   MembershipLearner learner_{tunnel_};
   tunnel::LogPosition membership_revision_;

@@ -2,8 +2,7 @@
 
 namespace blocknat::agent {
 
-VmPortTable::VmPortTable(DatagramSink* link_sink, AgentEnvironment& environment)
-    : environment_(environment) {
+VmPortTable::VmPortTable(DatagramSink* link_sink, DeviceBackend& devices) : devices_(devices) {
   if (link_sink != nullptr) {
     link_.emplace(*link_sink);
   }
@@ -13,7 +12,7 @@ Result<PortHandle> VmPortTable::open_port(const proto::Vm& vm) {
   if (const auto interface = parse_datagram_interface(vm.interface())) {
     return open_link_port(*interface);
   }
-  environment_.attach_device(vm);
+  devices_.attach_device(vm);
   return get_device_port(VmId(vm.attachment_id()));
 }
 
@@ -22,7 +21,7 @@ void VmPortTable::close_port(PortHandle port, PortOwner owner) {
     owners_.erase(port);
   }
   if (is_device_port(port)) {
-    environment_.detach_device(get_device_vm_id(port));
+    devices_.detach_device(get_device_vm_id(port));
   }
 }
 
@@ -36,7 +35,7 @@ void VmPortTable::flush() {
     link_->flush();
   }
   if (std::exchange(has_device_packets_, false)) {
-    environment_.flush_devices();
+    devices_.flush_devices();
   }
 }
 

@@ -42,7 +42,7 @@ struct PortOwner {
 class VmPortTable {
  public:
   /// `link_sink` is null if the process has no stand-in link.
-  VmPortTable(DatagramSink* link_sink, AgentEnvironment& environment);
+  VmPortTable(DatagramSink* link_sink, DeviceBackend& devices);
 
   /// Opens the port that `vm.interface` names.
   Result<PortHandle> open_port(const proto::Vm& vm);
@@ -60,7 +60,7 @@ class VmPortTable {
   /// Queues a copy of `packet` until the next flush.
   void send_packet(PortHandle port, std::span<const std::uint8_t> packet) {
     if (is_device_port(port)) {
-      environment_.send_to_device(get_device_vm_id(port), packet);
+      devices_.send_to_device(get_device_vm_id(port), packet);
       has_device_packets_ = true;
       return;
     }
@@ -74,7 +74,7 @@ class VmPortTable {
   Result<PortHandle> open_link_port(const DatagramInterface& interface);
 
   std::optional<Bundler> link_;
-  AgentEnvironment& environment_;
+  DeviceBackend& devices_;
   bool has_device_packets_ = false;
   boost::unordered_flat_map<PortHandle, PortOwner> owners_;
   std::vector<Endpoint> link_peers_;

@@ -95,25 +95,6 @@ Status set_flood_limits(const DatagramSocket& tunnel_socket, const FloodLimits& 
   return {};
 }
 
-void export_flood_limits(const FloodLimits& limits, proto::HandoverState& state) {
-  for (const auto& [target, limit] : limits) {
-    proto::HandoverFloodLimit& exported = *state.add_flood_limits();
-    exported.set_public_address(target.public_address.get_value());
-    exported.set_protocol(static_cast<std::uint32_t>(target.protocol));
-    exported.set_port(limit.port);
-    exported.set_sampling_shift(limit.sampling_shift);
-  }
-}
-
-FloodLimits import_flood_limits(const proto::HandoverState& state) {
-  FloodLimits limits;
-  for (const proto::HandoverFloodLimit& limit : state.flood_limits()) {
-    limits[{Ipv4Address(limit.public_address()), static_cast<IpProtocol>(limit.protocol())}] = {
-        static_cast<std::uint16_t>(limit.port()), limit.sampling_shift()};
-  }
-  return limits;
-}
-
 FloodFilter::FloodFilter(EventLoop& loop, const DatagramSocket& tunnel_socket,
                          FloodLimiter& limiter)
     : tunnel_socket_(tunnel_socket), limiter_(limiter), timer_(loop, [this] { update_filter(); }) {

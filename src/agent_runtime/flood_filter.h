@@ -3,7 +3,6 @@
 #include "agent/flood_limiter.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/event_loop.h"
-#include "protocol/handover.pb.h"
 
 namespace blocknat::agent {
 
@@ -11,10 +10,6 @@ namespace blocknat::agent {
 /// which it disables GRO. The kernel counts what it drops in DatagramSocket::query_loss_count, so
 /// those packets still keep holds from ending (S10).
 Status set_flood_limits(const DatagramSocket& tunnel_socket, const FloodLimits& limits);
-
-/// The limits survive a reload.
-void export_flood_limits(const FloodLimits& limits, proto::HandoverState& state);
-FloodLimits import_flood_limits(const proto::HandoverState& state);
 
 /// Keeps the filter of an unbundled tunnel socket equal to the limits of a FloodLimiter.
 class FloodFilter {

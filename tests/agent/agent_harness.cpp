@@ -67,9 +67,9 @@ void AgentHarness::start_process(std::vector<std::uint64_t> dead_process_nonces)
   core->handle_session_open(0, current_time);
 }
 
-Status AgentHarness::resume_process() {
+Status AgentHarness::resume_process(const proto::HandoverState& handover) {
   create_core({});
-  BLOCKNAT_RETURN_IF_ERROR(core->resume_host(0, proto::HandoverHost(checkpoint), current_time));
+  BLOCKNAT_RETURN_IF_ERROR(core->import_state({checkpoint, handover}, current_time));
   core->handle_session_open(0, current_time);
   return {};
 }

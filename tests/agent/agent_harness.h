@@ -7,6 +7,7 @@
 
 #include "agent/agent_core.h"
 #include "packet/build.h"
+#include "tests/agent/stub_environment.h"
 
 namespace blocknat::agent {
 
@@ -35,14 +36,15 @@ struct TunneledPacket {
 
 /// Runs an AgentCore of one host in virtual time, between a scripted controller, borders that
 /// answer probes, and device VMs.
-class AgentHarness : public AgentEnvironment, public DatagramSink {
+class AgentHarness : public StubEnvironment, public DatagramSink {
  public:
   AgentHarness();
 
   /// Replaces the core with that of a new process with empty memory, and opens its session.
   void start_process(std::vector<std::uint64_t> dead_process_nonces = {});
   /// Likewise, with the memory that the previous process has left.
-  Status resume_process();
+  Status resume_process(const proto::HandoverState& handover = {});
+  Status reload_process() { return resume_process(core->export_state(current_time)); }
   /// Commits the incarnation that the last report requests.
   void commit_registration();
   /// Starts a process, registers it and grants it the lease 1.

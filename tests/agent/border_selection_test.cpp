@@ -178,11 +178,9 @@ TEST_F(BorderSelectionTest, OnlyAResumedAgentReportsASilentBorderToEveryOther) {
 TEST_F(BorderSelectionTest, ReloadedAgentAvoidsAFailedBorderUntilItAnswers) {
   auto silent_border = border_replies.extract(first_request.border);
   ASSERT_NE(send_traffic(1s), first_request.border);
-  const std::vector<BorderId> border_ids = core->get_borders().list_failed_borders();
-  ASSERT_EQ(border_ids.size(), 1U);
+  ASSERT_EQ(core->get_borders().list_failed_borders().size(), 1U);
 
-  ASSERT_TRUE(resume_process());
-  core->assume_border_failure(border_ids.front(), current_time);
+  ASSERT_TRUE(reload_process());
 
   EXPECT_NE(send_request(4000).value().border, first_request.border);
   border_replies.insert(std::move(silent_border));

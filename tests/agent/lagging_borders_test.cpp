@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "agent/probation_handover.h"
 #include "tests/agent/agent_harness.h"
 
 namespace blocknat::agent {
@@ -23,10 +22,7 @@ class LaggingBordersTest : public testing::Test, public AgentHarness {
   void reload_repeatedly(int reload_count) {
     for (int index = 0; index < reload_count; ++index) {
       advance_time(kReuseDelay / 4);
-      proto::HandoverState state;
-      export_probations(get_host(), state);
-      ASSERT_TRUE(resume_process());
-      import_probations(state, *core->get_hosts().front());
+      ASSERT_TRUE(reload_process());
     }
     advance_time(100ms);
   }

@@ -5,6 +5,7 @@
 
 #include "agent/agent_core.h"
 #include "base/check.h"
+#include "tests/agent/stub_environment.h"
 
 namespace blocknat::agent {
 namespace {
@@ -18,15 +19,14 @@ constexpr const char* kHostState = R"(
     gateways { floor_ports_per_vm: 64 gateway { uid: 1 block_size: 64 udp_timeout_ms: 1000 } }
     vms { attachment_id: 1 gateway_uid: 1 address: 0x0a000005 interface: "udp:10.1.0.1:6081/0" }
   }
-  leases { lease_id: 1 gateway_id: 1 address: 0xcb007101 first_port: 1024 port_count: 64 })";
+  leases { lease_id: 1 gateway_id: 1 address: 0xcb007101 first_port: 1024 port_count: 64
+           vm_ids: 1 })";
 
-class DiscardingEnvironment final : public AgentEnvironment, public DatagramSink {
+class DiscardingEnvironment final : public StubEnvironment, public DatagramSink {
  public:
   void send_report(HostIndex /*host_index*/, const proto::AgentReport& report) override {
     process_nonce = report.process_nonce();
   }
-  void switch_controller(HostIndex /*host_index*/, std::string_view /*reason*/) override {}
-  std::size_t discard_queued_packets() override { return 0; }
   void send_datagrams(std::span<const Datagram> /*datagrams*/) override {}
 
   std::uint64_t process_nonce = 0;
