@@ -1,4 +1,4 @@
-// Feeds the same random packets to a Translator alone and to one behind the kernel's programs.
+// Feeds the same random packets to a Translator alone and to one behind each other backend.
 
 #include <fmt/format.h>
 
@@ -179,7 +179,8 @@ auto list_flows(const nat::Translator& translator) {
 /// Connections that mostly behave, with stray, corrupt and out-of-window packets among them.
 class DifferentialRun {
  public:
-  explicit DifferentialRun(std::uint64_t seed) : random_(seed) {}
+  DifferentialRun(Backend backend, std::uint64_t seed)
+      : accelerated(backend, kGateway), random_(seed) {}
 
   void send_next_packet() {
     Connection& connection = connections_[random_.draw_below(connections_.size())];
@@ -221,8 +222,8 @@ class DifferentialRun {
     }
   }
 
-  AgentUnderTest accelerated{true, kGateway};
-  AgentUnderTest reference{false, kGateway};
+  AgentUnderTest accelerated;
+  AgentUnderTest reference{Backend::UserSpace, kGateway};
   /// The VMs' ICMP errors that were translated.
   std::size_t outbound_error_count = 0;
   ShiftTracker accelerated_shifts;
@@ -342,18 +343,23 @@ class DifferentialRun {
   std::array<Connection, 16> connections_;
 };
 
-class AgentDifferentialTest : public ProgramTest, public testing::WithParamInterface<int> {};
+class AgentDifferentialTest : public ProgramTest,
+                              public testing::WithParamInterface<std::tuple<Backend, int>> {
+ protected:
+  static Backend get_backend() { return std::get<Backend>(GetParam()); }
+  static int get_seed() { return std::get<int>(GetParam()); }
+};
 
 TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
-  DifferentialRun run(GetParam());
+  DifferentialRun run(get_backend(), get_seed());
   for (int step = 0; step < 20'000; ++step) {
     ASSERT_NO_FATAL_FAILURE(run.send_next_packet()) << "step=" << step;
   }
   EXPECT_EQ(list_flows(run.accelerated.translator), list_flows(run.reference.translator));
-  const Counters counters = run.accelerated.get_programs().read_counters();
-  EXPECT_GT(counters.outbound.packets, 2000U);
-  EXPECT_GT(counters.inbound.packets, 2000U);
-  EXPECT_GT(run.accelerated.read_program_counters().opened_flows, 500U);
+  const BackendCounts counts = run.accelerated.count_backend_work();
+  EXPECT_GT(counts.outbound_packet_count, 2000U);
+  EXPECT_GT(counts.inbound_packet_count, 2000U);
+  EXPECT_GT(counts.opened_flow_count, 500U);
   EXPECT_GT(run.outbound_error_count, 100U);
   EXPECT_GT(run.shifted_reply_count, 100U);
   // One random shift in 65,536 is zero.
@@ -388,7 +394,7 @@ TEST_P(AgentDifferentialTest, BothPathsSendTheSamePacketsAndKeepTheSameFlows) {
 
 /// The tuple mapping cannot convert a packet without a flow, so those are checked here.
 TEST_P(AgentDifferentialTest, DeliversOnlyDatagramsThatMatchALiveFlow) {
-  DifferentialRun run(GetParam());
+  DifferentialRun run(get_backend(), get_seed());
   for (int step = 0; step < 5000; ++step) {
     ASSERT_NO_FATAL_FAILURE(run.send_next_packet()) << "step=" << step;
   }
@@ -420,7 +426,9 @@ TEST_P(AgentDifferentialTest, DeliversOnlyDatagramsThatMatchALiveFlow) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, AgentDifferentialTest, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(BackendsAndSeeds, AgentDifferentialTest,
+                         testing::Combine(testing::ValuesIn(kAcceleratedBackends),
+                                          testing::Range(1, 9)));
 
 }  // namespace
 }  // namespace blocknat::fastpath

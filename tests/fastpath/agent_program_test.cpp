@@ -16,7 +16,8 @@ class AgentProgramTest : public ProgramTest {
  protected:
   /// Opens one UDP flow of VM 0.
   void open_flow(Duration udp_timeout = 120s) {
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout});
+    agent_.emplace(Backend::Kernel,
+                   nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout});
     agent_->send_from_vm(0, request_.packet);
     const SentPacket sent = agent_->take_sent_packets().at(0);
     ParsedPacket parsed;

@@ -5,9 +5,9 @@
 
 namespace blocknat::fastpath {
 
-AgentUnderTest::AgentUnderTest(bool has_fast_path, nat::GatewayConfig gateway,
+AgentUnderTest::AgentUnderTest(Backend backend, nat::GatewayConfig gateway,
                                std::uint32_t tunnel_mtu)
-    : store_(create_store(has_fast_path)),
+    : store_(create_store(backend)),
       translator({.tunnel_mtu = tunnel_mtu, .min_bucket_count = 256}, store_, *this,
                  get_monotonic_time()) {
   const MonotonicTime current_time = get_monotonic_time();
@@ -27,13 +27,13 @@ AgentUnderTest::AgentUnderTest(bool has_fast_path, nat::GatewayConfig gateway,
                          current_time);
   }
   run_timers();
-  if (has_fast_path) {
+  if (backend == Backend::Kernel) {
     load_fast_path(tunnel_mtu);
   }
 }
 
-nat::TableStore& AgentUnderTest::create_store(bool has_fast_path) {
-  if (!has_fast_path) {
+nat::TableStore& AgentUnderTest::create_store(Backend backend) {
+  if (backend == Backend::UserSpace) {
     return heap_store_;
   }
   pins_ = PinDirectory::create_private().value();

@@ -33,13 +33,25 @@ struct SentPacket {
   bool operator==(const SentPacket&) const = default;
 };
 
-/// A Translator with two VMs, behind a fast path or not. VM 0 has the ID 1 and the leases 1 to 4,
+/// The packet path that gets each packet first.
+enum class Backend : std::uint8_t { UserSpace, Kernel };
+/// The differential test compares each of these with Backend::UserSpace.
+inline constexpr std::array kAcceleratedBackends{Backend::Kernel};
+
+/// What a backend has done without the Translator.
+struct BackendCounts {
+  std::uint64_t outbound_packet_count = 0;
+  std::uint64_t inbound_packet_count = 0;
+  std::uint64_t opened_flow_count = 0;
+};
+
+/// A Translator with two VMs, behind one Backend. VM 0 has the ID 1 and the leases 1 to 4,
 /// and VM 1 has the next ones. No timer runs unless the test says so.
 class AgentUnderTest final : private nat::TranslatorSink {
  public:
   static constexpr std::uint16_t kLeasesPerVm = 4;
 
-  AgentUnderTest(bool has_fast_path, nat::GatewayConfig gateway,
+  AgentUnderTest(Backend backend, nat::GatewayConfig gateway,
                  std::uint32_t tunnel_mtu = kTunnelMtu);
 
   void send_from_vm(nat::VmIndex vm_index, Bytes packet);
@@ -59,12 +71,17 @@ class AgentUnderTest final : private nat::TranslatorSink {
   ProgramCounters read_program_counters() const {
     return get_maps().program_counters.sum_counters<ProgramCounters>();
   }
+  BackendCounts count_backend_work() const {
+    const Counters counters = get_programs().read_counters();
+    return {counters.outbound.packets, counters.inbound.packets,
+            read_program_counters().opened_flows};
+  }
   EthernetGateway& get_gateway(nat::VmIndex vm_index) { return gateways_[vm_index]; }
 
  private:
   void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) override;
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
-  nat::TableStore& create_store(bool has_fast_path);
+  nat::TableStore& create_store(Backend backend);
   void load_fast_path(std::uint32_t tunnel_mtu);
 
   std::optional<PinDirectory> pins_;

@@ -21,7 +21,7 @@ class BridgePortTest : public ProgramTest {
   /// Returns once the attached program forwards `installed_packet_`.
   void attach_port() {
     link_.emplace(kEtherTypeAll);
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1)});
+    agent_.emplace(Backend::Kernel, nat::GatewayConfig{.id = GatewayId(1)});
     agent_->fast_path->attach_vm({.vm_id = VmId(1),
                                   .interface_index = kFirstVmInterface,
                                   .mtu = 1500,

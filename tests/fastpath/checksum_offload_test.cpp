@@ -87,7 +87,7 @@ class ChecksumOffloadTest : public ProgramTest {
   /// Returns once the attached program forwards the flow from kClient to kServer.
   void open_flow(std::uint32_t tunnel_mtu = kTunnelMtu) {
     link_.emplace(kEtherTypeIpv4);
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1)}, tunnel_mtu);
+    agent_.emplace(Backend::Kernel, nat::GatewayConfig{.id = GatewayId(1)}, tunnel_mtu);
     agent_->send_from_vm(0, make_datagram(kClient, kServer));
     ASSERT_TRUE(wait_until(
         [this] { return send_packet(make_datagram(kClient, kServer), {}) == Path::Kernel; }));
@@ -279,7 +279,7 @@ class TapSegmentationTest : public ChecksumOffloadTest {
     ASSERT_EQ(ioctl(tap_.get(), TUNSETIFINDEX, &kFirstVmInterface), 0);
     ASSERT_EQ(ioctl(tap_.get(), TUNSETIFF, &request), 0);
     ASSERT_TRUE(network.run_ip_commands("link set vnet0 up\n"));
-    agent_.emplace(true, nat::GatewayConfig{.id = GatewayId(1)}, kTunnelMtu);
+    agent_.emplace(Backend::Kernel, nat::GatewayConfig{.id = GatewayId(1)}, kTunnelMtu);
     agent_->send_from_vm(0, make_datagram(kClient, kServer));
     segment_ = make_partial_segment(establish_connection(), Bytes(std::size_t{2} * kSegmentSize));
   }

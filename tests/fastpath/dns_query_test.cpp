@@ -20,7 +20,7 @@ Bytes make_dns_message(Endpoint source, Endpoint destination, std::uint8_t query
 class DnsQueryTest : public ProgramTest {};
 
 TEST_F(DnsQueryTest, DuplicatedAnswerLeavesTheOtherQueryUnanswered) {
-  AgentUnderTest agent(true, {.id = GatewayId(1)});
+  AgentUnderTest agent(Backend::Kernel, {.id = GatewayId(1)});
   agent.send_from_vm(0, make_dns_message(kClient, kResolver, 1));
   agent.send_from_vm(0, make_dns_message(kClient, kResolver, 2));
   const std::vector<SentPacket> queries = agent.take_sent_packets();

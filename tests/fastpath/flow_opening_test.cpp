@@ -33,7 +33,7 @@ class OpeningTest : public ProgramTest {
  protected:
   void start_agent(nat::GatewayConfig gateway = {}) {
     gateway.id = GatewayId(1);
-    agent_.emplace(true, gateway);
+    agent_.emplace(Backend::Kernel, gateway);
   }
 
   /// Returns what the program sends to a border or back to VM 0, without the daemon.

@@ -8,8 +8,12 @@
 
 namespace blocknat::flow {
 
+constexpr bool needs_identification(bool has_dont_fragment, uint32_t packet_length) {
+  return !has_dont_fragment && packet_length > kMaxUnfragmentedLength;
+}
+
 constexpr bool needs_identification(const Ipv4Header& ip) {
-  return !ip.has_dont_fragment() && ip.total_length.get() > kMaxUnfragmentedLength;
+  return needs_identification(ip.has_dont_fragment(), ip.total_length.get());
 }
 
 /// Returns true if `vm` has enough ports for runs of `segment_count` consecutive identifications. A

@@ -90,12 +90,13 @@ int handle_changed_port(const PacketState& state) {
   return state.context.key.is_dns() ? drop_packet() : pass_to_daemon(SlowPathReason::FlowMismatch);
 }
 
-/// Fills in the inputs of the flow code. Returns false if the packet is not plain.
+/// Fills in the inputs of the flow code. Returns false unless find_transport_packet accepts the
+/// packet.
 template <Direction PacketDirection>
 bool read_packet(__sk_buff& buffer, PacketState& state) {
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
   const PacketHeaders* packet =
-      find_plain_packet(buffer, kOffset, PacketDirection == Direction::Outbound);
+      find_transport_packet(buffer, kOffset, PacketDirection == Direction::Outbound);
   if (packet == nullptr) {
     return false;
   }
@@ -111,6 +112,8 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   context.segment = {};
   context.options = {};
   state.length = ip.total_length.get();
+  state.ttl = ip.ttl;
+  state.has_dont_fragment = ip.has_dont_fragment();
   state.transport_header_length = sizeof(UdpHeader);
   state.has_tcp_header = false;
   context.query_id = 0;
@@ -126,13 +129,6 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   state.transport_header_length = packet->tcp.get_header_length();
   return !flow::needs_tcp_options(context.segment.flags) ||
          load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
-}
-
-/// Returns the size on the wire of the packet that read_packet has read, or of its largest segment.
-uint32_t get_wire_size(const __sk_buff& buffer, const PacketState& state) {
-  const uint32_t segment_size = get_segment_size(buffer);
-  return segment_size == 0 ? state.length
-                           : sizeof(Ipv4Header) + state.transport_header_length + segment_size;
 }
 
 template <Direction PacketDirection>
@@ -196,64 +192,50 @@ BLOCKNAT_BPF_FUNCTION int mark_stale_peer(flow::Context* context) {
   return 0;
 }
 
-BLOCKNAT_BPF_FUNCTION int owns_source_address(flow::Context* context) {
-  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
-  return vm != nullptr && flow::owns_address(*vm, context->key.local_address) ? 1 : 0;
-}
-
 namespace {
 
-/// The result of start_flow if the packet has a flow now. It is no verdict of a tc program.
-constexpr int kOpened = -2;
-
-/// Handles an outbound packet that has no flow.
-int start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& state,
-               flow::VmState& vm) {
-  flow::Context& context = state.context;
-  const bool is_daemon_dead = context.time_ns > settings.daemon_deadline_ns;
-  if (!flow::can_open_flow(context) || !is_answerable(context.key.remote_address)) {
-    return is_daemon_dead && is_public_unicast(context.key.remote_address)
-               ? refuse_packet(buffer, state)
-               : pass_to_daemon(SlowPathReason::NoFlow);
-  }
-  const auto result = static_cast<flow::OpenResult>(open_outbound(&context));
-  if (result == flow::OpenResult::Opened) {
-    increment_counter(&ProgramCounters::opened_flows);
-    return kOpened;
-  }
-  if (result == flow::OpenResult::Contended) {
-    return pass_to_daemon(SlowPathReason::FlowMismatch);
-  }
-  if (result != flow::OpenResult::Refused) {
-    if (!is_daemon_dead) {
-      return result == flow::OpenResult::NeedsPort ? pass_to_daemon(SlowPathReason::NeedsPort)
-                                                   : pass_to_daemon(SlowPathReason::NeedsSpace);
-    }
-    context.refusal_reason = flow::RefusalReason::AgentDown;
-  }
-  flow::count_refusal(context, vm, context.refusal_reason);
-  return refuse_packet(buffer, state);
+bool is_daemon_dead(const AgentSettings& settings, const PacketState& state) {
+  return state.context.time_ns > settings.daemon_deadline_ns;
 }
 
-/// Returns kOpened if the outbound packet has a flow, old or new, and may be translated.
-int find_or_start_flow(__sk_buff& buffer, const AgentSettings& settings, PacketState& state,
-                       flow::VmState& vm) {
-  flow::Context& context = state.context;
-  const auto verdict = static_cast<flow::Verdict>(track_outbound(&context));
-  if (verdict == flow::Verdict::NoFlow) {
-    return start_flow(buffer, settings, state, vm);
+/// The flow::FlowAccessor of the program.
+struct KernelFlows {
+  const AgentSettings& settings;
+  PacketState& state;
+
+  [[gnu::nodebug]] flow::Verdict track_packet() const {
+    return static_cast<flow::Verdict>(track_outbound(&state.context));
   }
-  if (verdict != flow::Verdict::Forward) {
-    return pass_to_daemon(SlowPathReason::FlowMismatch);
+  [[gnu::nodebug]] flow::OpenResult open_flow() const {
+    return static_cast<flow::OpenResult>(open_outbound(&state.context));
   }
-  if (flow::is_initial_syn(context.segment.flags) &&
-      context.flow.control.state == flow::FlowState::Opening &&
-      (context.flow.control.flags & flow::kHasUnansweredStalePeer) != 0 &&
-      context.time_ns > settings.daemon_deadline_ns) {
-    flow::count_refusal(context, vm, flow::RefusalReason::AgentDown);
+  [[gnu::nodebug]] bool can_defer_packet() const { return !is_daemon_dead(settings, state); }
+};
+
+/// The daemon fragments the packet, or drops and answers it.
+int handle_failed_check(flow::PacketCheck check) {
+  if (check == flow::PacketCheck::SpoofedSource) {
+    return pass_to_daemon(SlowPathReason::UnknownSender);
+  }
+  return check == flow::PacketCheck::TtlExpired ? pass_to_daemon(SlowPathReason::PacketType)
+                                                : pass_to_daemon(SlowPathReason::PacketSize);
+}
+
+/// Handles an outbound packet whose `decision` is neither Forward nor Opened.
+int handle_missing_flow(__sk_buff& buffer, const AgentSettings& settings, const PacketState& state,
+                        flow::FlowDecision decision) {
+  using enum flow::FlowDecision;
+  if (decision == Refused || (decision == StraySegment && is_daemon_dead(settings, state))) {
     return refuse_packet(buffer, state);
   }
-  return kOpened;
+  if (decision == StraySegment || decision == StrayPacket) {
+    return pass_to_daemon(SlowPathReason::NoFlow);
+  }
+  if (decision == NeedsPort) {
+    return pass_to_daemon(SlowPathReason::NeedsPort);
+  }
+  return decision == NeedsSpace ? pass_to_daemon(SlowPathReason::NeedsSpace)
+                                : pass_to_daemon(SlowPathReason::FlowMismatch);
 }
 
 /// Returns null unless the translated packet may go straight to the fabric (S12).
@@ -265,7 +247,7 @@ const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSettings& s
   }
   const NextHop& next_hop = settings.fabric_routes[make_opaque(flow_hash) % kFabricRouteCount];
   const bool is_direct =
-      get_wire_size(buffer, state) <= next_hop.mtu &&
+      flow::get_wire_size(BufferPacket{buffer, state}) <= next_hop.mtu &&
       find_element(direct_addresses, state.context.flow.public_address) != nullptr &&
       call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() < deadline_ns;
   return is_direct ? &next_hop : nullptr;
@@ -275,26 +257,21 @@ const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSettings& s
 /// takes the tunnel, where a border behind virtual devices would receive it unsplit.
 bool can_send_udp_segments(const __sk_buff& buffer, const AgentSettings& settings,
                            const PacketState& state) {
-  const auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize);
   // The device numbers the segments itself, and each DNS query must be counted.
-  return settings.egress_deadline_ns != 0 && ip != nullptr && ip->has_dont_fragment() &&
+  return settings.egress_deadline_ns != 0 && state.has_dont_fragment &&
          !state.context.key.is_dns() && has_pseudo_header_sum(buffer, kEthernetHeaderSize);
 }
 
-/// Returns false if only the daemon can make the packet safe to fragment: it needs identifications
-/// from the VM's ports, and a checksum with which the receiver detects a splice.
-bool prepare_for_fragmentation(__sk_buff& buffer, const AgentSettings& settings,
-                               const PacketState& state, const flow::VmState& vm) {
-  const uint32_t count = count_identifications(buffer, state);
-  const bool is_daemon_dead = state.context.time_ns > settings.daemon_deadline_ns;
-  if (count > 1) {
-    // Segments with DF need no identifications. If they exceed the path's MTU, the VM retransmits
-    // them one by one, without DF.
-    return flow::has_identification_run(vm, count, is_daemon_dead) ||
-           (is_daemon_dead && set_dont_fragment(buffer));
+/// Returns false if only the daemon can make the packet safe to fragment.
+bool prepare_for_fragmentation(__sk_buff& buffer, const AgentSettings& settings, PacketState& state,
+                               const flow::VmState& vm) {
+  using enum flow::IdentificationPlan;
+  const flow::IdentificationPlan plan = flow::plan_identification(
+      BufferPacket{buffer, state}, vm, /*can_split_segments=*/!is_daemon_dead(settings, state));
+  if (plan == ReplaceWithChecksum) {
+    return add_missing_udp_checksum(&buffer, state.length) != 0;
   }
-  return count == 0 || state.context.key.protocol == IpProtocol::Tcp ||
-         add_missing_udp_checksum(&buffer, state.length) != 0;
+  return plan == SetDontFragment ? set_dont_fragment(buffer, state) : plan != SplitSegments;
 }
 
 /// Leaves an outbound packet to the daemon, and diverts its flow if it has segmentation offload.
@@ -313,7 +290,7 @@ bool must_follow_diverted_packet(const __sk_buff& buffer, const AgentSettings& s
   const auto* packet = find_header<PacketHeaders>(buffer, kEthernetHeaderSize, kMinPacketSize);
   // TCP with DF is never diverted, and saves the lookup.
   return packet != nullptr && (!packet->is_tcp() || !packet->ip.has_dont_fragment()) &&
-         context.time_ns <= settings.daemon_deadline_ns &&
+         !is_daemon_dead(settings, state) &&
          is_flow_diverted(compute_diversion_key(*packet, context.vm_index), context.time_ns) != 0;
 }
 
@@ -331,21 +308,24 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   if (!read_packet<Direction::Outbound>(buffer, state)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
-  const bool has_udp_segments = is_segmented_udp(buffer, context.key.protocol);
+  const bool has_udp_segments = flow::has_udp_segments(BufferPacket{buffer, state});
   if (has_udp_segments && !can_send_udp_segments(buffer, settings, state)) {
     return divert_to_daemon(buffer, state);
   }
   flow::VmState* vm = find_attached_vm(port, state);
-  if (vm == nullptr ||
-      (context.key.local_address != vm->address && owns_source_address(&context) == 0)) {
+  if (vm == nullptr) {
     return pass_to_daemon(SlowPathReason::UnknownSender);
   }
   const TunnelRoute& route = select_border_route(settings, flow_hash, context.time_ns);
-  if (route.next_hop.mtu == 0) {
+  if (route.next_hop.mtu <= sizeof(TunnelHeaders)) {
     return pass_to_daemon(SlowPathReason::NoRoute);
   }
-  if (get_wire_size(buffer, state) + sizeof(TunnelHeaders) > route.next_hop.mtu ||
-      state.length > kMaxIpv4PacketLength - sizeof(TunnelHeaders)) {
+  if (const flow::PacketCheck check = flow::check_outbound_packet(
+          BufferPacket{buffer, state}, context, *vm, route.next_hop.mtu - sizeof(TunnelHeaders));
+      check != flow::PacketCheck::Passed) {
+    return handle_failed_check(check);
+  }
+  if (state.length > kMaxIpv4PacketLength - sizeof(TunnelHeaders)) {
     return pass_to_daemon(SlowPathReason::PacketSize);
   }
   const GuestChecksum checksum = secure_guest_checksum(buffer, context.key.protocol, state.length);
@@ -353,7 +333,7 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
     return checksum == GuestChecksum::Unknown ? pass_to_daemon(SlowPathReason::ChecksumOffload)
                                               : drop_packet();
   }
-  if (!has_udp_segments && !prepare_for_fragmentation(buffer, settings, state, *vm)) {
+  if (!prepare_for_fragmentation(buffer, settings, state, *vm)) {
     return divert_to_daemon(buffer, state);
   }
   // UDP segments must reach the check of their route, which may renew the diversion.
@@ -363,8 +343,12 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
   if (context.key.protocol != IpProtocol::Tcp || (context.segment.flags & kTcpSyn) != 0) {
     context.random_bits = call_helper<BPF_FUNC_get_prandom_u32, uint32_t>();
   }
-  if (const int result = find_or_start_flow(buffer, settings, state, *vm); result != kOpened) {
-    return result;
+  const flow::FlowDecision decision =
+      flow::resolve_outbound_flow(KernelFlows{settings, state}, context, *vm);
+  if (decision == flow::FlowDecision::Opened) {
+    increment_counter(&ProgramCounters::opened_flows);
+  } else if (decision != flow::FlowDecision::Forward) {
+    return handle_missing_flow(buffer, settings, state, decision);
   }
   const NextHop* next_hop = find_direct_route(buffer, settings, state, flow_hash);
   // The segments of a guest's own tunnel have further headers, and only its MTU bounds them.
@@ -475,7 +459,8 @@ int refuse_unknown_guest(__sk_buff& buffer, uint32_t vm_index, PacketState& stat
   return refuse_packet(buffer, state);
 }
 
-/// The result of handle_reply if the VM has no flow for the packet. It is no verdict either.
+/// The result of handle_reply if the VM has no flow for the packet. It is no verdict of a tc
+/// program.
 constexpr int kNoFlow = -3;
 
 /// Handles a tunnel data frame for one owner of its lease.
@@ -486,13 +471,14 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
   if (vm == nullptr) {
     return kNoFlow;
   }
-  if (get_wire_size(buffer, state) > state.interface.max_packet_size) {
-    return pass_to_daemon(SlowPathReason::PacketSize);
+  if (const flow::PacketCheck check =
+          flow::check_router_limits(BufferPacket{buffer, state}, state.interface.max_packet_size);
+      check != flow::PacketCheck::Passed) {
+    return handle_failed_check(check);
   }
   if (const auto verdict = static_cast<flow::Verdict>(track_inbound(&state.context));
       verdict != flow::Verdict::Forward) {
-    if (verdict == flow::Verdict::StaleConnection &&
-        state.context.time_ns > settings.daemon_deadline_ns) {
+    if (verdict == flow::Verdict::StaleConnection && is_daemon_dead(settings, state)) {
       mark_stale_peer(&state.context);
     }
     return verdict == flow::Verdict::NoFlow ? kNoFlow

@@ -33,6 +33,8 @@ struct PacketState {
   /// Of the IP packet.
   uint32_t length;
   uint32_t transport_header_length;
+  uint8_t ttl;
+  bool has_dont_fragment;
   /// The other three are valid only if `has_tcp_header`.
   bool has_tcp_header;
   uint32_t scan_offset;

@@ -64,10 +64,6 @@ inline uint32_t get_frame_length(const xdp_md& buffer) {
   return call_helper<BPF_FUNC_xdp_get_buff_len, uint64_t>(&buffer);
 }
 
-inline bool is_segmented_udp(const __sk_buff& buffer, IpProtocol protocol) {
-  return protocol == IpProtocol::Udp && get_segment_size(buffer) != 0;
-}
-
 /// Returns true for an untagged IPv4 frame, after making its first `header_size` bytes linear.
 inline bool prepare_ipv4_frame(__sk_buff& buffer, uint32_t header_size) {
   if (buffer.protocol != convert_byte_order(uint16_t{ETH_P_IP}) || buffer.vlan_present != 0) {
@@ -85,12 +81,12 @@ inline bool is_plain_header(const Ipv4Header& ip) {
          sum_header(ip) == 0xffff;
 }
 
-/// Returns the packet at `offset` if it is well-formed TCP or UDP that needs no special treatment:
-/// no options, no fragmentation, no expiring TTL and, unless allowed, no UDP segmentation offload.
-inline PacketHeaders* find_plain_packet(const auto& buffer, uint32_t offset,
-                                        bool allows_udp_segments = false) {
+/// Returns the packet at `offset` if it is well-formed TCP or UDP without IP options, without
+/// fragmentation and, unless allowed, without UDP segmentation offload.
+inline PacketHeaders* find_transport_packet(const auto& buffer, uint32_t offset,
+                                            bool allows_udp_segments) {
   auto* packet = find_header<PacketHeaders>(buffer, offset, kMinPacketSize);
-  if (packet == nullptr || !is_plain_header(packet->ip) || packet->ip.ttl <= 1) {
+  if (packet == nullptr || !is_plain_header(packet->ip)) {
     return nullptr;
   }
   const uint32_t total_length = packet->ip.total_length.get();
@@ -112,6 +108,12 @@ inline PacketHeaders* find_plain_packet(const auto& buffer, uint32_t offset,
   const bool is_valid =
       header_length >= sizeof(TcpHeader) && sizeof(Ipv4Header) + header_length <= total_length;
   return is_valid ? packet : nullptr;
+}
+
+/// Likewise, if it needs no special treatment: no expiring TTL and no UDP segmentation offload.
+inline PacketHeaders* find_plain_packet(const auto& buffer, uint32_t offset) {
+  PacketHeaders* packet = find_transport_packet(buffer, offset, /*allows_udp_segments=*/false);
+  return packet != nullptr && packet->ip.ttl > 1 ? packet : nullptr;
 }
 
 /// Returns the size on the wire of the plain packet at `offset`, or of its largest segment.

@@ -2,7 +2,7 @@
 
 // The agent program's changes to a packet's addresses, ports, options and checksums.
 
-#include "agent/flow/identification.h"
+#include "fastpath/bpf/buffer_packet.h"
 #include "fastpath/bpf/checksum_offload.h"
 #include "fastpath/bpf/tcp_header.h"
 
@@ -23,28 +23,13 @@ BLOCKNAT_BPF_FUNCTION uint32_t take_identification(flow::Context* context, uint3
              : 0;
 }
 
-/// Returns the number of identifications that the outbound packet of `state` uses on the wire.
-inline uint32_t count_identifications(const __sk_buff& buffer, const PacketState& state) {
-  const auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize);
-  const uint32_t segment_size = get_segment_size(buffer);
-  // A guest can ask for fragments instead of segments, and Linux then ignores the DF bit.
-  if (is_segmented_udp(buffer, state.context.key.protocol)) {
-    return 1;
-  }
-  if (ip == nullptr || !flow::needs_identification(*ip)) {
-    return 0;
-  }
-  // A guest's own count of the segments is not trusted.
-  const uint32_t payload_size = state.length - sizeof(Ipv4Header) - state.transport_header_length;
-  return segment_size == 0 ? 1 : (payload_size + segment_size - 1) / segment_size;
-}
-
 /// Sets DF in an outbound packet that is no fragment. Returns false on failure.
-inline bool set_dont_fragment(__sk_buff& buffer) {
+inline bool set_dont_fragment(__sk_buff& buffer, PacketState& state) {
   auto* ip = find_header<Ipv4Header>(buffer, kEthernetHeaderSize);
   if (ip == nullptr) {
     return false;
   }
+  state.has_dont_fragment = true;
   const uint16_t old_value = ip->fragmentation.raw;
   ip->fragmentation.set(kIpv4DontFragment);
   ip->checksum =
@@ -121,7 +106,9 @@ bool rewrite_packet(__sk_buff& buffer, PacketState& state, uint16_t max_segment_
   }
   const auto [address_delta, port_delta] = rewrite_headers<PacketDirection>(
       *packet, context,
-      PacketDirection == Direction::Outbound ? count_identifications(buffer, state) : 0);
+      PacketDirection == Direction::Outbound
+          ? flow::count_identifications(BufferPacket{buffer, state})
+          : 0);
   const uint16_t old_checksum = *checksum;
   const uint64_t transport_delta = port_delta + option_delta;
   if (is_partial) {
