@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "io/clock.h"
+#include "io/file_permissions.h"
 #include "packet/parse.h"
 
 namespace blocknat::agent {
@@ -80,7 +81,11 @@ class LineFile {
 }  // namespace
 
 FlowLog::FlowLog(std::filesystem::path path, std::size_t max_queued_events)
-    : path_(std::move(path)), max_queued_events_(max_queued_events) {}
+    : path_(std::move(path)), max_queued_events_(max_queued_events) {
+  for (std::size_t index = 0; index <= kRotatedFileCount; ++index) {
+    restrict_permissions(spdlog::sinks::rotating_file_sink_st::calc_filename(path_, index));
+  }
+}
 
 void FlowLog::start_writer() {
   if (!writer_.joinable()) {

@@ -17,6 +17,7 @@ namespace blocknat::agent {
 /// the event "gap" states how many. The file is rotated at 256 MiB, and three old files are kept.
 class FlowLog {
  public:
+  /// Closes the existing files to other users. The umask does so for new ones.
   explicit FlowLog(std::filesystem::path path, std::size_t max_queued_events = 65536);
 
   /// The event happened `age` ago.

@@ -12,6 +12,7 @@
 #include "io/background_cpus.h"
 #include "io/daemon/config_file_parser.h"
 #include "io/file.h"
+#include "io/file_permissions.h"
 #include "io/link_faults.h"
 
 namespace blocknat {
@@ -47,6 +48,27 @@ class ConfigFileReader final : public CLI::ConfigTOML {
   const CLI::App& app_;
 };
 
+Status prepare_directories(const DaemonOptions& options) {
+  std::error_code error;
+  const bool is_new = !std::filesystem::exists(options.data_directory, error);
+  // Its parents precede the umask, because daemons of other users may share them.
+  BLOCKNAT_RETURN_IF_ERROR(ensure_directory(options.data_directory));
+  restrict_umask();
+  // A directory that the operator has chosen may have other files, which keep their modes.
+  if (is_new) {
+    restrict_permissions(options.data_directory);
+  }
+  // Release 0.2.0 left these readable by every user.
+  for (const char* name :
+       {"guests", "border.state", "steady-traffic", "uplink-outage", "history", "store"}) {
+    restrict_permissions(options.data_directory / name);
+  }
+  for (const char* name : {"clients.json", "identities.json"}) {
+    restrict_permissions(options.credentials_directory / name);
+  }
+  return {};
+}
+
 }  // namespace
 
 void add_daemon_options(CLI::App& app, DaemonOptions& options) {
@@ -81,7 +103,7 @@ Result<TlsContext> initialize_daemon(const DaemonOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   BLOCKNAT_RETURN_IF_ERROR(set_background_cpus(options.background_cpus));
-  BLOCKNAT_RETURN_IF_ERROR(ensure_directory(options.data_directory));
+  BLOCKNAT_RETURN_IF_ERROR(prepare_directories(options));
   if (!options.link_faults_path.empty()) {
     BLOCKNAT_RETURN_IF_ERROR(attach_link_faults(options.link_faults_path));
   }

@@ -33,7 +33,7 @@ struct DaemonOptions {
 void add_daemon_options(CLI::App& app, DaemonOptions& options);
 
 /// Configures logging, ignores SIGPIPE, raises the descriptor limit, creates the data directory,
-/// attaches the link faults and loads the credentials.
+/// closes the daemon's files to other users, attaches the link faults and loads the credentials.
 Result<TlsContext> initialize_daemon(const DaemonOptions& options);
 
 /// Parses the value of --metrics. An empty `text` selects `default_endpoint`.
