@@ -57,6 +57,18 @@ A columnar layout was not built: we estimate a floor of about 5 bytes for the bl
 holder. Deleting by age was rejected, because one wrong clock would erase the history; the limit stays a size,
 and an alert projects how many days it holds.
 
+## Large snapshots and failing writes (N246)
+
+One limit of 64 MiB covered everything that waited for the disk, snapshots included. A larger snapshot therefore made
+the next entry overflow it, and each retry wrote another snapshot and deleted older segments for it. Three more limits
+had the same assumption: the reader rejected a frame above 256 MiB, a segment closed at 32 MiB of records however large
+its snapshot was, and one large segment used up a search's budget, so that continuing with `until` made no progress.
+
+Raising the limit would have kept the loop for a disk that fails. Now a failed write stays queued and is repeated, so
+it causes neither a gap nor a snapshot. Records wait up to 256 MiB, and snapshots are limited to three of any size. Old
+segments are deleted only after a new one is durable. The cost is that memory, and that a disk which something else has
+filled is no longer freed by deleting history. The file format is unchanged.
+
 ## Old values and rollback
 
 Writing the previous version into each log record would double the size of a large apply. The previous version

@@ -127,15 +127,18 @@ ChangeSearchResult search_changes(const std::filesystem::path& directory,
   }
   ChangeSearchResult result;
   std::optional<Revision> expected_revision;
-  std::uintmax_t searched_bytes = 0;
+  SearchBudget budget(kSearchBudgetBytes);
   for (std::size_t count = 0; count < files.size() && result.changes.size() < query.limit;
        ++count) {
-    if (searched_bytes >= kSearchBudgetBytes) {
+    if (budget.is_exhausted()) {
       result.search_start_unix_ms = files[files.size() - count].start_unix_ms;
       return result;
     }
     const SegmentFile& file = files[files.size() - 1 - count];
-    searched_bytes += file.size;
+    // A search that continues from `search_start_unix_ms` must get further.
+    if (file.start_unix_ms < query.end_unix_ms) {
+      budget.add_segment(file);
+    }
     auto reader = SegmentReader::open(file.path);
     if (!reader) {
       result.has_gap = true;

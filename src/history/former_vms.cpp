@@ -75,9 +75,8 @@ void find_former_vms(const std::filesystem::path& directory, const LookupQuery& 
   // The match whose grant is older than every segment read so far.
   LeaseMatch* incomplete_match = &matches.begin()->second;
   std::int64_t search_start_unix_ms = query.start_unix_ms;
-  for (std::uintmax_t searched_bytes = 0;
-       incomplete_match != nullptr && !files.empty() && searched_bytes < kSearchBudgetBytes;
-       files.pop_back()) {
+  for (SearchBudget budget(kSearchBudgetBytes);
+       incomplete_match != nullptr && !files.empty() && !budget.is_exhausted(); files.pop_back()) {
     const Result<LeaseMatch*> initial_match = search_segment(files.back(), query, matches);
     if (!initial_match) {
       spdlog::warn("cannot replay {}: {}", files.back().path.string(),
@@ -86,7 +85,7 @@ void find_former_vms(const std::filesystem::path& directory, const LookupQuery& 
     }
     incomplete_match = *initial_match;
     search_start_unix_ms = files.back().start_unix_ms;
-    searched_bytes += files.back().size;
+    budget.add_segment(files.back());
   }
   if (incomplete_match != nullptr && !has_owner(*incomplete_match)) {
     incomplete_match->search_start_unix_ms = search_start_unix_ms;

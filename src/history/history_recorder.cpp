@@ -5,14 +5,14 @@
 #include <algorithm>
 
 #include "history/port_tracker.h"
-#include "io/clock.h"
 
 namespace blocknat::history {
 namespace {
 
 constexpr Duration kFlushInterval = 200ms;
-constexpr Duration kRetryInterval = 10s;
-constexpr std::size_t kMaxQueuedBytes = 64 << 20;
+constexpr std::size_t kMaxBacklogSnapshotCount = 3;
+/// See HistoryOptions::max_record_bytes.
+constexpr std::size_t kSnapshotScaleBytes = 32 << 20;
 
 std::string encode_record(const proto::LogEntry& entry, const StateChanges& changes) {
   proto::HistoryRecord record;
@@ -49,9 +49,11 @@ HistoryRecorder::HistoryRecorder(EventLoop& loop, const HistoryOptions& options)
     : options_(options),
       writer_(options),
       flush_timer_(loop, [this] { flush_buffer(); }),
+      retry_timer_(loop, [this] { write_backlog(); }),
       worker_(loop) {
   if (const auto position = writer_.resume_segment()) {
     last_revision_ = position->revision;
+    segment_snapshot_bytes_ = position->snapshot_bytes;
     segment_record_bytes_ = position->record_bytes;
   }
 }
@@ -75,8 +77,11 @@ void HistoryRecorder::record_entry(const DecodedEntry& entry, const StateChanges
     start_segment(state, latest_unix_ms);
     return;
   }
-  if (queued_bytes_ > kMaxQueuedBytes) {
-    handle_write_status(make_error("more than {} bytes are waiting for the disk", kMaxQueuedBytes));
+  if (backlog_record_bytes_ > options_.max_backlog_bytes) {
+    spdlog::error("the lease history will have a gap: {} bytes are waiting for the disk",
+                  backlog_record_bytes_);
+    ++failure_count_;
+    last_revision_.reset();
     return;
   }
   if (buffer_.empty()) {
@@ -87,7 +92,7 @@ void HistoryRecorder::record_entry(const DecodedEntry& entry, const StateChanges
                buffer_);
   segment_record_bytes_ += buffer_.size() - previous_size;
   last_revision_ = entry.revision;
-  if (changes.reloaded || segment_record_bytes_ >= options_.max_record_bytes) {
+  if (changes.reloaded || is_segment_full()) {
     start_segment(state, latest_unix_ms);
   }
 }
@@ -103,55 +108,70 @@ void HistoryRecorder::flush_state(const ClusterState& state, WallTime wall_time,
     start_segment(state, wall_time.get_latest_unix_ms());
   }
   flush_buffer();
-  // Results arrive in order, so every earlier write has been handled before this one.
   // A history of a later epoch, such as another cluster's, does not record this state's entries.
-  worker_.submit_job([] { return true; },
-                     [this, epoch = state.get_revision().epoch, callback = std::move(callback)](
-                         bool) { callback(last_revision_ && last_revision_->epoch <= epoch); });
+  const bool is_queued = last_revision_ && last_revision_->epoch <= state.get_revision().epoch;
+  write_backlog([is_queued, callback = std::move(callback)](bool is_written) {
+    callback(is_queued && is_written);
+  });
 }
 
 void HistoryRecorder::start_segment(const ClusterState& state, std::int64_t start_unix_ms) {
   flush_buffer();
   last_revision_.reset();
-  if (get_monotonic_time() < retry_time_ || queued_bytes_ > kMaxQueuedBytes) {
+  if (backlog_snapshot_count_ == kMaxBacklogSnapshotCount ||
+      backlog_record_bytes_ > options_.max_backlog_bytes) {
     return;
   }
+  std::string snapshot = state.encode_snapshot(StateScope::Full);
   last_revision_ = state.get_revision();
+  segment_snapshot_bytes_ = snapshot.size();
   segment_record_bytes_ = 0;
-  submit_write(state.encode_snapshot(StateScope::Full), [this, revision = state.get_revision(),
-                                                         start_unix_ms](std::string_view snapshot) {
-    return writer_.start_segment({.revision = revision, .payload = snapshot}, start_unix_ms);
-  });
+  ++backlog_snapshot_count_;
+  queue_write({.segment_start = HistoryWriter::SegmentStart{*last_revision_, start_unix_ms},
+               .bytes = std::move(snapshot)});
+}
+
+bool HistoryRecorder::is_segment_full() const {
+  // The current segment continues for as long as the disk is behind.
+  return backlog_snapshot_count_ == 0 &&
+         backlog_record_bytes_ + buffer_.size() <= options_.max_backlog_bytes &&
+         segment_record_bytes_ / (1 + segment_snapshot_bytes_ / kSnapshotScaleBytes) >=
+             options_.max_record_bytes;
 }
 
 void HistoryRecorder::flush_buffer() {
   if (!buffer_.empty()) {
-    submit_write(std::exchange(buffer_, {}),
-                 [this](std::string_view frames) { return writer_.append_records(frames); });
+    backlog_record_bytes_ += buffer_.size();
+    queue_write({.bytes = std::exchange(buffer_, {})});
   }
 }
 
-void HistoryRecorder::submit_write(std::string bytes,
-                                   std::function<Status(std::string_view)> write_bytes) {
-  const std::size_t byte_count = bytes.size();
-  queued_bytes_ += byte_count;
-  worker_.submit_job([bytes = std::move(bytes),
-                      write_bytes = std::move(write_bytes)] { return write_bytes(bytes); },
-                     [this, byte_count](const Status& status) {
-                       queued_bytes_ -= byte_count;
-                       handle_write_status(status);
-                     });
+void HistoryRecorder::queue_write(HistoryWriter::Write write) {
+  worker_.submit_job(
+      [this, write = std::move(write)]() mutable {
+        writer_.queue_write(std::move(write));
+        return true;
+      },
+      [](bool) {});
+  write_backlog();
 }
 
-void HistoryRecorder::handle_write_status(const Status& status) {
-  if (status || !last_revision_) {
-    return;
-  }
-  spdlog::error("the lease history will have a gap: {}", status.error().message);
-  ++failure_count_;
-  last_revision_.reset();
-  buffer_.clear();
-  retry_time_ = get_monotonic_time() + kRetryInterval;
+void HistoryRecorder::write_backlog(std::function<void(bool)> on_complete) {
+  const auto handle_progress =
+      [this, on_complete = std::move(on_complete)](const HistoryWriter::Progress& progress) {
+        backlog_record_bytes_ -= progress.record_bytes;
+        backlog_snapshot_count_ -= progress.snapshot_count;
+        if (!progress.status) {
+          spdlog::error("cannot write the lease history; retrying: {}",
+                        progress.status.error().message);
+          ++failure_count_;
+          retry_timer_.set_timeout(options_.retry_interval);
+        }
+        if (on_complete) {
+          on_complete(!progress.has_backlog);
+        }
+      };
+  worker_.submit_job([this] { return writer_.write_backlog(); }, handle_progress);
 }
 
 }  // namespace blocknat::history

@@ -7,9 +7,9 @@
 
 namespace blocknat::history {
 
-/// Copies the revealed log to the history without blocking the loop. If the disk fails or cannot
-/// keep up, entries are dropped and recording restarts later from a snapshot; queries report the
-/// resulting gap.
+/// Copies the revealed log to the history without blocking the loop. Entries wait in memory for a
+/// slow or failing disk. Beyond `max_backlog_bytes` they are dropped, and recording restarts from a
+/// snapshot when the disk has caught up; queries report the resulting gap.
 class HistoryRecorder {
  public:
   HistoryRecorder(EventLoop& loop, const HistoryOptions& options);
@@ -32,20 +32,25 @@ class HistoryRecorder {
 
  private:
   void start_segment(const ClusterState& state, std::int64_t start_unix_ms);
+  bool is_segment_full() const;
   void flush_buffer();
-  void submit_write(std::string bytes, std::function<Status(std::string_view)> write_bytes);
-  void handle_write_status(const Status& status);
+  void queue_write(HistoryWriter::Write write);
+  /// Calls `on_complete`, if it is set, with whether everything queued so far is written.
+  void write_backlog(std::function<void(bool)> on_complete = {});
 
   HistoryOptions options_;
   HistoryWriter writer_;  ///< After construction, used only on `worker_`.
   /// The last revision passed to the buffer or the writer. Empty if a new segment is needed.
   std::optional<Revision> last_revision_;
   std::string buffer_;
+  std::size_t segment_snapshot_bytes_ = 0;
   std::size_t segment_record_bytes_ = 0;
-  std::size_t queued_bytes_ = 0;
+  /// What the writer has yet to write. Snapshots are limited by their number, whatever their size.
+  std::size_t backlog_record_bytes_ = 0;
+  std::size_t backlog_snapshot_count_ = 0;
   std::uint64_t failure_count_ = 0;
-  MonotonicTime retry_time_;
   Timer flush_timer_;
+  Timer retry_timer_;
   WorkerThread worker_;
 };
 

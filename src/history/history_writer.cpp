@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include "io/clock.h"
 #include "io/file.h"
 
 namespace blocknat::history {
@@ -22,52 +23,78 @@ Result<HistoryWriter::Position> HistoryWriter::resume_segment() {
   const std::size_t records_offset = reader.get_offset();
   while (reader.advance_frame()) {
   }
-  if (::truncate(path.c_str(), static_cast<off_t>(reader.get_offset())) != 0) {
-    return make_system_error("cannot truncate {}", path.string());
-  }
-  BLOCKNAT_RETURN_IF_ERROR(open_segment(path));
+  segment_path_ = path;
+  segment_bytes_ = reader.get_offset();
+  BLOCKNAT_RETURN_IF_ERROR(open_segment());
+  measure_usage();
   return Position{.revision = reader.get_frame().revision,
+                  .snapshot_bytes = records_offset,
                   .record_bytes = reader.get_offset() - records_offset};
 }
 
-Status HistoryWriter::start_segment(const Frame& snapshot, std::int64_t start_unix_ms) {
+HistoryWriter::Progress HistoryWriter::write_backlog() {
+  Progress progress;
+  for (; !backlog_.empty() && get_monotonic_time() >= retry_time_; backlog_.pop_front()) {
+    const auto& [segment_start, bytes] = backlog_.front();
+    progress.status = segment_start ? start_segment(*segment_start, bytes) : append_records(bytes);
+    if (!progress.status) {
+      retry_time_ = get_monotonic_time() + options_.retry_interval;
+      break;
+    }
+    progress.snapshot_count += segment_start ? 1 : 0;
+    progress.record_bytes += segment_start ? 0 : bytes.size();
+  }
+  progress.has_backlog = !backlog_.empty();
+  return progress;
+}
+
+Status HistoryWriter::start_segment(SegmentStart start, std::string_view snapshot) {
   if (const FileDescriptor previous(descriptor_.release());
       previous.is_valid() && ::fdatasync(previous.get()) != 0) {
     return make_system_error("cannot sync the last segment of {}", options_.directory.string());
   }
   BLOCKNAT_RETURN_IF_ERROR(ensure_directory(options_.directory));
-  delete_old_segments();
   const std::vector<SegmentFile> files = list_segments(options_.directory);
   const std::uint64_t index = files.empty() ? 1 : files.back().index + 1;
-  const fs::path path = options_.directory / format_segment_name(index, start_unix_ms);
+  const fs::path path = options_.directory / format_segment_name(index, start.unix_ms);
   std::string contents(kSegmentMagic);
-  append_frame(snapshot, contents);
-  BLOCKNAT_RETURN_IF_ERROR(write_file_durably(path, contents, 0640));
+  append_frame({.revision = start.revision, .payload = snapshot}, contents);
+  if (Status status = write_file_durably(path, contents, 0640); !status) {
+    ::unlink(path.c_str());  // It exists if only the sync of the directory has failed.
+    return status;
+  }
+  segment_path_ = path;
+  segment_bytes_ = std::exchange(contents, {}).size();
   // Only now, so that the newest segment is never a compressed one.
   if (const Status status = files.empty() ? Status() : compress_segment(files.back().path);
       !status) {
     spdlog::warn("{} stays uncompressed: {}", files.back().path.native(), status.error().message);
   }
-  return open_segment(path);
+  delete_old_segments();
+  measure_usage();
+  return {};
 }
 
 Status HistoryWriter::append_records(std::string_view frames) {
   if (!descriptor_.is_valid()) {
-    return make_error("no segment is open");
+    BLOCKNAT_RETURN_IF_ERROR(open_segment());
   }
-  Status status = write_all(descriptor_.get(), frames);
-  if (!status) {
+  if (Status status = write_all(descriptor_.get(), frames); !status) {
     descriptor_.reset();
+    return status;
   }
-  return status;
+  segment_bytes_ += frames.size();
+  return {};
 }
 
-Status HistoryWriter::open_segment(const fs::path& path) {
-  descriptor_.reset(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!descriptor_.is_valid()) {
-    return make_system_error("cannot open {}", path.string());
+Status HistoryWriter::open_segment() {
+  if (::truncate(segment_path_.c_str(), static_cast<off_t>(segment_bytes_)) != 0) {
+    return make_system_error("cannot truncate {}", segment_path_.string());
   }
-  measure_usage();
+  descriptor_.reset(::open(segment_path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  if (!descriptor_.is_valid()) {
+    return make_system_error("cannot open {}", segment_path_.string());
+  }
   return {};
 }
 
@@ -98,9 +125,9 @@ void HistoryWriter::delete_old_segments() const {
   for (const SegmentFile& file : files) {
     total_bytes += file.size;
   }
-  for (std::size_t index = 0; index + 1 < files.size(); ++index) {
+  for (std::size_t index = 0; index + 2 < files.size(); ++index) {
     std::error_code error;
-    // The next segment is assumed to grow as large as the last one.
+    // The newest segment has only its snapshot yet, and is assumed to double.
     if (total_bytes + files.back().size <= options_.max_total_bytes &&
         fs::space(options_.directory, error).available >= options_.min_available_bytes) {
       return;

@@ -14,7 +14,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t kMaxPayloadSize = 256 << 20;
+/// The limit of a protobuf message.
+constexpr std::uint32_t kMaxPayloadSize = INT32_MAX;
+constexpr std::size_t kReadChunkSize = 16 << 20;
 
 struct FrameHeader {
   boost::endian::little_uint32_t checksum;
@@ -29,6 +31,18 @@ std::uint32_t compute_checksum(const Frame& frame) {
   return static_cast<std::uint32_t>(
       hash_bytes(frame.payload,
                  combine_hashes(combine_hashes(revision.epoch, revision.sequence), revision.hash)));
+}
+
+/// Allocates only for bytes that arrive, because `size` may come from a corrupt header.
+bool read_payload(std::istream& input, std::size_t size, std::string& payload) {
+  for (payload.clear(); payload.size() < size;) {
+    const std::size_t offset = payload.size();
+    payload.resize(std::min(size, offset + kReadChunkSize));
+    if (!input.read(&payload[offset], static_cast<std::streamsize>(payload.size() - offset))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::string read_magic(std::istream& input) {
@@ -107,9 +121,8 @@ bool SegmentReader::advance_frame() {
       header.payload_size > kMaxPayloadSize) {
     return false;
   }
-  payload_.resize(header.payload_size);
   const Revision revision{.epoch = header.epoch, .sequence = header.sequence, .hash = header.hash};
-  if (!input_->read(payload_.data(), std::ssize(payload_)) ||
+  if (!read_payload(*input_, header.payload_size, payload_) ||
       compute_checksum({revision, payload_}) != header.checksum) {
     return false;
   }

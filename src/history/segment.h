@@ -29,6 +29,24 @@ std::string format_segment_name(std::uint64_t index, std::int64_t start_unix_ms)
 /// Returns the segments of `directory`, oldest first.
 std::vector<SegmentFile> list_segments(const std::filesystem::path& directory);
 
+/// Limits the segments that one query reads.
+class SearchBudget {
+ public:
+  explicit SearchBudget(std::uintmax_t max_bytes) : max_bytes_(max_bytes) {}
+
+  void add_segment(const SegmentFile& file) {
+    ++segment_count_;
+    searched_bytes_ += file.size;
+  }
+  /// One segment may exceed `max_bytes` by its snapshot alone, and have no record yet.
+  bool is_exhausted() const { return segment_count_ >= 2 && searched_bytes_ >= max_bytes_; }
+
+ private:
+  std::uintmax_t max_bytes_;
+  std::uintmax_t searched_bytes_ = 0;
+  std::size_t segment_count_ = 0;
+};
+
 struct Frame {
   Revision revision;
   std::string_view payload;

@@ -69,7 +69,7 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
   void collect_metrics(MetricsWriter& writer) override {
     collect_cluster_metrics(context_, writer);
     writer.add_counter("blocknat_history_write_failures_total",
-                       "Failed writes of the lease history; each leaves a gap.",
+                       "Failed writes of the lease history, and overflows of its backlog.",
                        recorder_.get_failure_count());
     const history::HistoryUsage usage = recorder_.get_usage();
     writer.add_gauge("blocknat_history_start_timestamp_seconds",
