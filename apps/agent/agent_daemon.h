@@ -33,7 +33,7 @@ class AgentDaemon final : private AgentEnvironment {
   bool has_pending_packets() const {
     return core_->has_pending_packets() || core_->has_recent_fragment(get_monotonic_time());
   }
-  bool has_held_packets() const { return devices_.has_held_packets(); }
+  bool has_deferred_packets() const { return devices_.has_deferred_packets(); }
   /// It must be paused before export_state.
   FlowLog& get_flow_log() { return flow_log_; }
   /// Sends or refuses the packets that wait for a port, and returns the descriptors for a

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kCheckTimeout = 30s;
 /// Twice the time for which one packet waits for a port.
 constexpr Duration kPendingPacketTimeout = 1s;
-/// The longest time for which DeviceManager holds a batch.
+/// The longest time for which a GuestPort defers a batch.
 constexpr Duration kHeldPacketTimeout = 3s;
 constexpr Duration kFlowLogTimeout = 5s;
 constexpr Duration kPollInterval = 10ms;
@@ -106,7 +106,7 @@ void Upgrader::poll_handover() {
     record_failure("the disk of the flow log does not respond");
   } else if (!is_flow_log_paused ||
              (daemon_.has_pending_packets() && current_time < handover_deadline_) ||
-             (daemon_.has_held_packets() &&
+             (daemon_.has_deferred_packets() &&
               current_time < handover_deadline_ + kHeldPacketTimeout)) {
     poll_timer_.set_timeout(kPollInterval);
   } else {

@@ -4,5 +4,6 @@ blocknat_add_program(blocknat SUBDIRECTORIES commands DEPENDS
   blocknat_api_client
   blocknat_status_page
   blocknat_dev
+  blocknat_device
   blocknat_install
 )

@@ -52,6 +52,7 @@ void add_resource_commands(CLI::App& app, const GlobalOptions& options);
 void add_change_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_commands(CLI::App& app, const GlobalOptions& options);
 void add_maintenance_commands(CLI::App& app, const GlobalOptions& options);
+void add_attach_command(CLI::App& app, const GlobalOptions& options);
 void add_reload_command(CLI::App& app, const GlobalOptions& options);
 void add_troubleshooting_commands(CLI::App& app, const GlobalOptions& options);
 void add_install_commands(CLI::App& app, const GlobalOptions& options);

@@ -35,6 +35,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_resource_commands(app, options);
   add_change_commands(app, options);
   add_maintenance_commands(app, options);
+  add_attach_command(app, options);
   add_reload_command(app, options);
   add_troubleshooting_commands(app, options);
   add_install_commands(app, options);

@@ -1,10 +1,10 @@
 #!/usr/bin/python3
 """libvirt hook that declares this host's guests to blocknat while they run. See docs/vm-attachment.md.
 
-libvirt gives out vnetN names in the order of creation, so the hook adds an alternative name to each guest's device,
-derived from the guest's UUID, and declares that name. libvirt waits for its hooks, must not be called from them, and
-runs none for a hot-plugged NIC. Each call therefore starts a background process, which replaces the previous one and
-keeps all of the host's declarations equal to its running guests.
+libvirt gives out vnetN names in the order of creation, so the hook derives a `guest_id` from each guest's UUID, and
+labels the guest's device with it. libvirt waits for its hooks, must not be called from them, and runs none for a
+hot-plugged NIC. Each call therefore starts a background process, which replaces the previous one and keeps all of the
+host's declarations equal to its running guests.
 """
 
 import configparser
@@ -23,7 +23,6 @@ import subprocess
 import sys
 import syslog
 import time
-import urllib.parse
 from collections.abc import Iterator
 from typing import Any
 from xml.etree import ElementTree
@@ -33,9 +32,11 @@ CONFIG_PATH = os.environ.get("BLOCKNAT_HOOK_CONFIG", "/etc/blocknat/libvirt-hook
 LIBVIRT_URI = "qemu:///system"
 METADATA_PATH = "metadata/{urn:blocknat:libvirt:1}nat"
 LABEL_PREFIX = "bn-"
+# A label is the VM's `guest_id` and its `interface`. The device has it as an alternative name twice: with this prefix,
+# as `blocknat attach` sets it, and without, for a region that lacks the feature guest_ids.
+GUEST_ID_PREFIX = "blocknat-guest."
 DEFAULT_NEXT_HOP = "169.254.1.1"
 MAX_NAME_LENGTH = 63
-REUSED_DEVICE_NAME = re.compile(r"(vnet|tap|veth)[0-9]+")
 RTMGRP_LINK = 1
 # In these states the guest may run on another host, so its declaration is neither created nor deleted.
 TRANSITIONAL_STATES = ("paused (starting up)", "paused (migrating)")
@@ -79,10 +80,6 @@ class Config:
         self.context_path = config.get("hook", "context", fallback="")
         self.cli = ["blocknat", "--context", self.context_path] if self.context_path else ["blocknat"]
 
-    def get_release_marker(self, guest_name: str) -> pathlib.Path:
-        """Returns a file that has the Guest from its end until its declaration is deleted."""
-        return self.run_directory / f"{urllib.parse.quote(guest_name, safe='')}.released"
-
 
 class Devices:
     """The host's network devices at one time. They are changed by index, which is not reused as names are."""
@@ -90,14 +87,22 @@ class Devices:
     def __init__(self) -> None:
         links = json.loads(run_command(["ip", "-json", "link", "show"], timeout=10))
         self.indexes: dict[str, int] = {link["ifname"]: link["ifindex"] for link in links}
-        self.labels: dict[str, str] = {name: link["ifname"] for link in links for name in link.get("altnames", [])
-                                       if name.startswith(LABEL_PREFIX)}
+        self.alternative_names: dict[str, str] = {name: link["ifname"] for link in links
+                                                  for name in link.get("altnames", [])}
+
+    @property
+    def labels(self) -> dict[str, str]:
+        return {name: device for name, device in self.alternative_names.items() if name.startswith(LABEL_PREFIX)}
 
     def add_label(self, label: str, device: str) -> None:
-        if device in self.indexes and self.labels.get(label) != device:
-            run_command(["ip", "link", "property", "add", "dev", f"if{self.indexes[device]}", "altname", label],
-                        timeout=10)
-            self.labels[label] = device
+        for name in label, GUEST_ID_PREFIX + label:
+            if device in self.indexes and self.alternative_names.get(name) != device:
+                self.change_name("add", name, device)
+                self.alternative_names[name] = device
+
+    def change_name(self, operation: str, name: str, device: str) -> None:
+        run_command(["ip", "link", "property", operation, "dev", f"if{self.indexes[device]}", "altname", name],
+                    timeout=10)
 
     def prevent_flooding(self, device: str, address: str) -> None:
         """Adds the entry that keeps a bridge from flooding the frames to the gateway of the VM with `address`."""
@@ -108,8 +113,9 @@ class Devices:
                          "permanent"], timeout=10)
 
     def remove_label(self, label: str) -> None:
-        run_command(["ip", "link", "property", "del", "dev", f"if{self.indexes[self.labels.pop(label)]}",
-                     "altname", label], timeout=10)
+        for name in GUEST_ID_PREFIX + label, label:
+            if name in self.alternative_names:
+                self.change_name("del", name, self.alternative_names.pop(name))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -122,20 +128,12 @@ class Guest:
     next_hop: str
     state: str
 
-    def is_declared_by(self, vm: Resource, interface: str) -> bool:
-        return (vm["gateway"], vm["address"], vm.get("next_hop", DEFAULT_NEXT_HOP), vm["interface"]) == (
-            self.gateway, self.address, self.next_hop, interface) and not vm.get("additional_prefixes")
-
-    def is_declared_by_legacy_hook(self, vm: Resource) -> bool:
-        """The hook of 0.1.0 used the domain's name and the device's, which a restart or a migration can change."""
-        return (vm["name"], vm["gateway"]) == (self.name, self.gateway) and (
-            vm["interface"] == self.device
-            or bool(REUSED_DEVICE_NAME.fullmatch(vm["interface"])) and vm["address"] == self.address)
-
-    def has_legacy_declaration(self, declared: list[Resource], devices: Devices) -> bool:
-        """A guest that has run since the hook of 0.1.0 keeps its device's name, because a change ends its flows."""
-        return self.label not in devices.labels and any(
-            vm["name"] == self.name and self.is_declared_by(vm, self.device) for vm in declared)
+    def is_declared_by(self, vm: Resource, needs_guest_id: bool) -> bool:
+        """A hypervisor may not change a suspended VM, so that needs no `guest_id`."""
+        default_guest_id = None if needs_guest_id and not vm["status"].get("suspended") else self.label
+        return not vm.get("additional_prefixes") and (
+            vm["gateway"], vm["address"], vm.get("next_hop", DEFAULT_NEXT_HOP), vm["interface"],
+            vm.get("guest_id", default_guest_id)) == (self.gateway, self.address, self.next_hop, self.label, self.label)
 
 
 def list_nics(domain: ElementTree.Element) -> dict[str, str]:
@@ -172,8 +170,6 @@ def parse_guest(domain: ElementTree.Element, state: str, devices: Devices) -> Gu
     nics = {label: device for label, device in nics.items() if devices.labels.get(label) == device} or nics
     if len(nics) > 1:
         raise ValueError(f"<nat> needs mac to select one of {len(nics)} interfaces")
-    if not nics and state == "shut off":  # libvirt omits an automatic device name from a stopped domain's XML.
-        nics = {"": ""}
     for label, device in nics.items():
         return Guest(name, device, label, fields["gateway"], fields["address"],
                      fields.get("next_hop", DEFAULT_NEXT_HOP), state)
@@ -195,6 +191,8 @@ class Declarations:
     def __init__(self, config: Config) -> None:
         self.config = config
         self.conflict_times: dict[str, float] = {}
+        # Until this time, the region counts as one that rejects `guest_id` during its upgrade.
+        self.guest_id_retry_time = 0.0
 
     def list_vms(self) -> tuple[list[Resource], bool]:
         """Also returns whether the list may be stale, which the CLI reports as a warning."""
@@ -213,7 +211,14 @@ class Declarations:
         vm = {"name": name, "host": self.config.host_name, "interface": guest.label, "gateway": guest.gateway,
               "address": guest.address, "next_hop": guest.next_hop}
         preconditions = {key: current[key] for key in ("uid", "generation")} if current else {}
-        run_command([*self.config.cli, "apply", "--yes", "-f", "-"], json.dumps({"vms": [vm | preconditions]}))
+        command = [*self.config.cli, "apply", "--yes", "-f", "-"]
+        try:
+            run_command(command, json.dumps({"vms": [vm | preconditions | {"guest_id": guest.label}]}))
+        except CommandError as error:
+            if not re.search(r"feature guest_ids|unknown key .guest_id", str(error)) or "guest_id" in (current or {}):
+                raise
+            self.guest_id_retry_time = time.monotonic() + VERIFICATION_INTERVAL_SECONDS
+            run_command(command, json.dumps({"vms": [vm | preconditions]}))
 
     def find_suspended_vm(self, guest: Guest) -> Resource | None:
         """Returns a suspended VM with the guest's gateway and address. The API checks this for a `hypervisor`."""
@@ -254,7 +259,7 @@ class Declarations:
             if "not found" not in str(error):
                 raise
             current = None
-        if current and current["interface"] != guest.label and not guest.is_declared_by_legacy_hook(current):
+        if current and current["interface"] != guest.label:
             return False
         try:
             self.apply_vm(guest, name, current)
@@ -271,7 +276,6 @@ class HostReconciler:
     def __init__(self, config: Config) -> None:
         self.config = config
         self.declarations = Declarations(config)
-        self.declared: list[Resource] | None = None
         self.transitional_states: dict[str, str] = {}
         # The labels of running guests whose metadata has become invalid. They and their VMs stay as they are.
         self.retained_labels: set[str] = set()
@@ -291,9 +295,8 @@ class HostReconciler:
             if guests == self.verified_guests and time.monotonic() < self.verification_deadline:
                 return True
             self.verified_guests = None
-            self.declared, may_be_stale = self.declarations.list_vms()
-            self.update_labels(guests, devices)
-            if self.update_declarations(guests, self.declared, devices) and not may_be_stale:
+            declared, may_be_stale = self.declarations.list_vms()
+            if self.update_declarations(guests, declared) and not may_be_stale:
                 self.verified_guests = guests
                 self.verification_deadline = time.monotonic() + VERIFICATION_INTERVAL_SECONDS
                 return True
@@ -344,29 +347,22 @@ class HostReconciler:
                 with self.log_failure(f"device={device}"):
                     devices.remove_label(label)
         for guest in guests:
-            if self.declared is not None and not guest.has_legacy_declaration(self.declared, devices):
-                with self.log_failure(f"guest={guest.name}"):
-                    devices.add_label(guest.label, guest.device)
+            with self.log_failure(f"guest={guest.name}"):
+                devices.add_label(guest.label, guest.device)
 
-    def update_declarations(self, guests: list[Guest], declared: list[Resource], devices: Devices) -> bool:
+    def update_declarations(self, guests: list[Guest], declared: list[Resource]) -> bool:
         """Returns whether they were right already."""
         by_label = self.track_declarations(guests, declared)
-        by_name = {vm["name"]: vm for vm in declared if not vm["interface"].startswith(LABEL_PREFIX)}
-        current_vms = {guest: by_label.get(guest.label) or next(
-            (vm for vm in by_name.values() if guest.is_declared_by_legacy_hook(vm)), None) for guest in guests}
+        current_vms = {guest: by_label.get(guest.label) for guest in guests}
         # A suspended VM stays declared, so that a restart of its guest does not end the suspension.
         stale_vms = [vm for vm in declared if vm not in current_vms.values() and not vm["status"].get("suspended")
-                     and vm["interface"] not in self.retained_labels
-                     and (vm["interface"].startswith(LABEL_PREFIX) or self.has_released_guest(vm))]
+                     and vm["interface"] not in self.retained_labels and vm["interface"].startswith(LABEL_PREFIX)]
         for vm in stale_vms:
             with self.log_failure(f"vm={vm['name']}"):
                 self.declarations.delete_vm(vm)
-        for marker in set(self.config.run_directory.glob("*.released")) - {
-                self.config.get_release_marker(name) for name, vm in by_name.items() if self.has_released_guest(vm)}:
-            marker.unlink()
+        needs_guest_id = time.monotonic() >= self.declarations.guest_id_retry_time
         outdated_vms = {guest: vm for guest, vm in current_vms.items() if guest.state not in TRANSITIONAL_STATES
-                        and not (vm and guest.is_declared_by(vm, guest.label))
-                        and not guest.has_legacy_declaration(declared, devices)}
+                        and not (vm and guest.is_declared_by(vm, needs_guest_id))}
         for guest, current in outdated_vms.items():
             with self.log_failure(f"guest={guest.name}"):
                 if current:
@@ -391,14 +387,6 @@ class HostReconciler:
             staging_path.write_text(json.dumps({label: [vm["name"], vm["uid"]] for label, vm in vms.items()}))
             staging_path.replace(path)
         return vms
-
-    def has_released_guest(self, vm: Resource) -> bool:
-        """Returns whether the hook of 0.1.0 declared `vm` for a guest that has ended."""
-        try:
-            guest = Guest(**json.loads(self.config.get_release_marker(vm["name"]).read_text()))
-        except (OSError, ValueError):
-            return False
-        return guest.is_declared_by_legacy_hook(vm)
 
     def renew_certificate(self) -> None:
         stamp = self.config.run_directory / "renewal"
@@ -456,13 +444,6 @@ def label_started_guest(domain: ElementTree.Element) -> None:
         devices.prevent_flooding(guest.device, guest.address)
 
 
-def record_release(config: Config, domain: ElementTree.Element) -> None:
-    if guest := parse_guest(domain, "shut off", Devices()):
-        temporary_path = config.run_directory / os.urandom(8).hex()
-        temporary_path.write_text(json.dumps(dataclasses.asdict(guest)))
-        temporary_path.replace(config.get_release_marker(guest.name))
-
-
 @contextlib.contextmanager
 def log_exceptions(subject: str) -> Iterator[None]:
     """libvirt kills a guest whose hook fails."""
@@ -487,9 +468,6 @@ def main() -> None:
     with log_exceptions("the host"):
         config = Config()
         config.run_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if operation == "release":
-            with log_exceptions(f"guest={guest_name}"):
-                record_release(config, ElementTree.fromstring(domain_xml))
         if os.fork() == 0:
             # libvirt waits until the hook's standard streams are closed.
             os.setsid()

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "io/device/guest_label.h"
 #include "io/device/virtual_links.h"
 #include "io/entropy.h"
 #include "state/resources/vm_interface.h"
@@ -36,6 +37,51 @@ const Link& find_guest_link(const proto::Vm& vm, unsigned interface_index, const
 
 bool is_guest_tap(const proto::Vm& vm, const Link& guest_link) {
   return guest_link.kind == "tun" && !is_created_by_agent(vm, guest_link);
+}
+
+bool has_hidden_switch(const proto::Vm& vm, const Link& guest_link) {
+  if (guest_link.kind != "veth") {
+    return !is_guest_tap(vm, guest_link);
+  }
+  const Result<Link> peer = query_veth_peer(guest_link);
+  return !peer || peer->master_index != 0;
+}
+
+tl::unexpected<Error> make_label_error(const proto::Vm& vm) {
+  return make_error(
+      "the guest's device is missing or has no label; run `blocknat attach --guest-id {} DEVICE` "
+      "on its host",
+      vm.guest_id());
+}
+
+Status check_guest_label(const proto::Vm& vm, const Link& link, const Link& guest_link) {
+  bool has_label = false;
+  for (const Link* device : {&link, &guest_link}) {
+    for (const std::string& label : list_guest_labels(*device)) {
+      if (label != make_guest_label(vm.guest_id())) {
+        // The VM's tenant reads this, so it does not name the other guest.
+        return make_error("interface {} has the label of another guest", device->name);
+      }
+      has_label = true;
+    }
+  }
+  return has_label ? Status() : make_label_error(vm);
+}
+
+// A thread can be stopped between its check of the guest and its write, for any time. Only a watch
+// makes that write fail after the TAP's next process has opened it.
+Status check_unwatched_guest(const proto::Vm& vm, const Link& guest_link) {
+  if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
+    return {};
+  }
+  if (!vm.guest_id().empty()) {
+    return reserve_device(guest_link, vm.guest_id());  // Every process on it is then the VM's.
+  }
+  return make_error(
+      "the persistent TAP {} could pass a reply to its next process, because the agent cannot "
+      "watch it with BPF; give the VM a guest_id, let the guest's process create the TAP, or "
+      "remove the cause that the agent has logged",
+      guest_link.name);
 }
 
 std::uint32_t assign_tag(const Link& link) {

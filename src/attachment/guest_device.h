@@ -13,6 +13,19 @@ const Link& find_guest_link(const proto::Vm& vm, unsigned interface_index, const
 /// Returns whether `guest_link` is a TAP that the guest's process holds.
 bool is_guest_tap(const proto::Vm& vm, const Link& guest_link);
 
+/// Returns whether `guest_link` may lead to a switch whose ports this host's links do not show. It
+/// may block.
+bool has_hidden_switch(const proto::Vm& vm, const Link& guest_link);
+
+/// Says that no device has the label of the VM's `guest_id`.
+tl::unexpected<Error> make_label_error(const proto::Vm& vm);
+/// Fails unless the VM's interface or its guest's port has the label of the VM's `guest_id`, and
+/// neither has another label.
+Status check_guest_label(const proto::Vm& vm, const Link& link, const Link& guest_link);
+
+/// Fails if a guest that has no GuestWatch could pass a reply to its successor. It may block.
+Status check_unwatched_guest(const proto::Vm& vm, const Link& guest_link);
+
 /// Gives the interface a random Link::tag unless it has one from an agent. Returns the new tag, or
 /// 0 if the tag is unchanged, as it is without CAP_NET_ADMIN.
 std::uint32_t assign_tag(const Link& link);

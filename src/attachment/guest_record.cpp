@@ -56,7 +56,7 @@ std::string format_guest_records(const GuestRecords& records) {
       text += fmt::format("{:x} {} {:012x} {:012x} {:x}\n", vm_id.get_value(), record.vm_name,
                           boost::endian::load_big_u48(address.data()),
                           boost::endian::load_big_u48(record.interface_mac_address.data()),
-                          record.guest_id);
+                          record.interface_id);
     }
   }
   return text;
@@ -76,7 +76,7 @@ Result<GuestRecords> parse_guest_records(const std::string& text) {
     std::uint64_t interface_address = 0;
     GuestRecord record;
     fields >> std::hex >> vm_id >> record.vm_name >> guest_address >> interface_address >>
-        record.guest_id;
+        record.interface_id;
     if (fields.fail() || !fields.eof() ||
         std::max(guest_address, interface_address) > kMaxMacAddress) {
       return make_error("line {} is malformed", line_number);

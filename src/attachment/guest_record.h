@@ -29,8 +29,8 @@ struct GuestRecord {
   std::string vm_name;
   MacAddress guest_mac_address{};
   MacAddress interface_mac_address{};
-  /// The Binding::guest_id of the VM's flows, or 0 while it has no interface.
-  std::uint64_t guest_id = 0;
+  /// The Binding::interface_id of the VM's flows, or 0 while it has no interface.
+  std::uint64_t interface_id = 0;
   /// See EthernetGateway::get_alternative_addresses.
   std::vector<MacAddress> alternative_mac_addresses;
 

@@ -9,6 +9,7 @@
 
 #include "attachment/guest_device.h"
 #include "io/clock.h"
+#include "io/device/guest_label.h"
 #include "io/device/interfaces.h"
 #include "io/device/underlay_links.h"
 #include "io/device/virtual_links.h"
@@ -173,7 +174,7 @@ void InterfaceReconciler::apply_requests(const VmRequests& requests) {
       guests_.erase_record(id);
     }
     const auto request = requests.find(entry.first);
-    return request == requests.end() || request->second.vm != entry.second.vm;
+    return request == requests.end() || request->second.serial_number != entry.second.serial_number;
   });
   for (const auto& [vm_id, request] : requests) {
     const proto::Vm& vm = *request.vm;
@@ -184,9 +185,12 @@ void InterfaceReconciler::apply_requests(const VmRequests& requests) {
       }
       add_vm(request);
     }
-    vms_.at(vm_id).applied_binding = request.binding;
+    InterfaceState& state = vms_.at(vm_id);
+    state.needs_update |= std::exchange(state.vm, request.vm) != request.vm;
+    state.accepted_device_id = request.accepted_device_id;
+    state.applied_binding = request.binding;
     // A request can predate the last update.
-    const bool is_current = request.binding && keeps_guest(vms_.at(vm_id), *request.binding);
+    const bool is_current = request.binding && keeps_guest(state, *request.binding);
     if (request.guest_mac_address != MacAddress{} && (is_current || is_guest_pinned(vm))) {
       guest.guest_mac_address = request.guest_mac_address;
     }
@@ -213,11 +217,12 @@ void InterfaceReconciler::update_pin_records() {
 }
 
 void InterfaceReconciler::add_vm(const VmRequest& request) {
-  VmState& state = vms_[VmId(request.vm->attachment_id())] = {.vm = request.vm};
+  InterfaceState& state = vms_[VmId(request.vm->attachment_id())] = {
+      .vm = request.vm, .serial_number = request.serial_number};
   GuestRecord& guest = get_guest(*request.vm);
   if (const std::optional<FlowOwner>& owner = request.inherited_owner) {
-    guest.guest_id = owner->guest_id;
-    state.device_id = owner->device_id;
+    guest.interface_id = owner->device.interface_id;
+    state.device_id = owner->device.device_id;
     if (owner->mac_address != MacAddress{} || !is_guest_pinned(*request.vm)) {
       guest.guest_mac_address = owner->mac_address;
     }
@@ -232,8 +237,8 @@ void InterfaceReconciler::add_vm(const VmRequest& request) {
   }
 }
 
-bool InterfaceReconciler::keeps_guest(const VmState& state, const Binding& binding) {
-  return binding.guest_id == get_guest(*state.vm).guest_id &&
+bool InterfaceReconciler::keeps_guest(const InterfaceState& state, const Binding& binding) {
+  return binding.interface_id == get_guest(*state.vm).interface_id &&
          (state.device_id == 0 || state.device_id == binding.device_id);
 }
 
@@ -257,7 +262,31 @@ Result<const Link*> InterfaceReconciler::find_usable_link(const proto::Vm& vm,
   return link;
 }
 
+bool InterfaceReconciler::label_accepted_devices(const LinkTable& links) {
+  bool has_labeled_device = false;
+  for (const auto& [vm_id, state] : vms_) {
+    const proto::Vm& vm = *state.vm;
+    const Link* link = state.needs_update && state.accepted_device_id != 0
+                           ? links.find_by_name(get_interface_key(vm.interface()))
+                           : nullptr;
+    if (link == nullptr) {
+      continue;
+    }
+    const Link& guest_link = find_guest_link(vm, link->index, links);
+    // This fails if the orchestrator has given the label to another device.
+    has_labeled_device |=
+        make_binding(vm, *link, guest_link).device_id == state.accepted_device_id &&
+        list_guest_labels(*link).empty() && list_guest_labels(guest_link).empty() &&
+        add_alternative_name(guest_link.index, make_guest_label(vm.guest_id()));
+  }
+  return has_labeled_device;
+}
+
 Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {
+  if (label_accepted_devices(links)) {
+    BLOCKNAT_ASSIGN_OR_RETURN(labeled_links, LinkTable::query());
+    links = std::move(labeled_links);
+  }
   update_underlay_links(links);
   if (guest_watcher_) {
     guest_watcher_->prune_watches(links);
@@ -288,7 +317,7 @@ Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {
   return has_marked_device ? LinkTable::query() : std::move(links);
 }
 
-Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTable& links,
+Result<Binding> InterfaceReconciler::plan_binding(InterfaceState& state, const LinkTable& links,
                                                   const HostPolicy& policy) {
   const proto::Vm& vm = *state.vm;
   BLOCKNAT_ASSIGN_OR_RETURN(link, find_usable_link(vm, links));
@@ -315,19 +344,17 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
   BLOCKNAT_RETURN_IF_ERROR(
       check_guest_shapers(vm, guest_link, links, policy, pins, vlan_filters_.get_program_id()));
   Binding binding = make_binding(vm, *link, guest_link);
-  if (state.binding && state.binding->guest_id == 0 &&
-      state.binding->interface_index == binding.interface_index &&
-      state.binding->bridge_index == binding.bridge_index) {
-    // The predecessor has saved no FlowOwner. Release 0.1.0 has no GuestRecord either.
-    if (guest.guest_id == 0) {
-      guest.guest_id = binding.guest_id;
-    }
-    state.binding->guest_id = guest.guest_id;
-    state.binding->interface_tag = binding.interface_tag;
+  if (!vm.guest_id().empty()) {
+    BLOCKNAT_RETURN_IF_ERROR(check_guest_label(vm, *link, guest_link));
+    binding.label = make_guest_label(vm.guest_id());
   }
+  binding.is_behind_switch = has_hidden_switch(vm, guest_link);
   if (guest_watcher_ && state.watch_error.empty()) {
     binding.watch_index =
         guest_watcher_->confirm_guest(guest_link, find_bridged_tap(vm, *link), binding.device_id);
+  }
+  if (binding.watch_index == 0) {
+    BLOCKNAT_RETURN_IF_ERROR(check_unwatched_guest(vm, guest_link));
   }
   binding.path =
       select_packet_path(get_interface_type(vm, *link), state.policy, policy.has_ifb_device());
@@ -338,16 +365,18 @@ Result<Binding> InterfaceReconciler::plan_binding(VmState& state, const LinkTabl
   return binding;
 }
 
-// The control plane compares names only. An alternative name was given to this very interface, so
-// it prevails over a name that may have been reused.
+// The control plane compares names only. A label prevails, and then another alternative name, which
+// was given to this very interface, over a name that may have been reused.
 void InterfaceReconciler::reject_shared_interfaces(Plan& plan, const LinkTable& links) const {
   std::set<unsigned> used_indexes;
-  for (const bool takes_primary_names : {false, true}) {
+  const auto get_rank = [](const proto::Vm& vm, const Link& link) {
+    return vm.guest_id().empty() ? 1 + int{link.name == get_interface_name(vm)} : 0;
+  };
+  for (const int rank : {0, 1, 2}) {
     for (auto& [vm_id, binding] : plan) {
       const proto::Vm& vm = *vms_.at(vm_id).vm;
       const Link* link = binding ? links.find_by_index(binding->interface_index) : nullptr;
-      if (link == nullptr ||
-          (link->name == get_interface_key(vm.interface())) != takes_primary_names) {
+      if (link == nullptr || get_rank(vm, *link) != rank) {
         continue;
       }
       if (!used_indexes.insert(link->index).second) {
@@ -364,12 +393,12 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
   GatewayPorts::VmAddresses addresses;
   std::set<unsigned> released_indexes;
   for (const auto& [vm_id, binding] : plan) {
-    const VmState& state = vms_.at(vm_id);
+    const InterfaceState& state = vms_.at(vm_id);
     if (!binding) {
       continue;
     }
     const auto has_gateway_port = [&](const auto& previous) {
-      return previous && previous->guest_id == binding->guest_id &&
+      return previous && previous->interface_id == binding->interface_id &&
              previous->port_index != binding->interface_index;
     };
     if (binding->path == PacketPath::GatewayPort || has_gateway_port(state.binding)) {
@@ -387,7 +416,7 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
       continue;
     }
     const Result<unsigned>& port_index = ports.at(binding->interface_index);
-    const VmState& state = vms_.at(vm_id);
+    const InterfaceState& state = vms_.at(vm_id);
     if (port_index.value_or(0) != 0) {
       binding->port_index = *port_index;
     } else if (binding->bridge_index == 0) {
@@ -432,7 +461,7 @@ void InterfaceReconciler::release_gateway_ports(const HostPolicy& policy) {
   gateway_ports_.release_interfaces(interface_indexes, policy);
 }
 
-std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state,
+std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(InterfaceState& state,
                                                                   Result<Binding> binding,
                                                                   const LinkTable& links) {
   const proto::Vm& vm = *state.vm;
@@ -445,7 +474,8 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
     }
     return planned;
   });
-  if (!port && is_same_outcome(binding, state.binding)) {
+  if (!std::exchange(state.needs_update, false) && !port &&
+      is_same_outcome(binding, state.binding)) {
     return std::nullopt;
   }
   if (binding) {
@@ -455,12 +485,12 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
     spdlog::warn("vm={} waits for its interface: {}", vm.name(), binding.error().message);
   }
   GuestRecord& guest = get_guest(vm);
-  const bool had_guest = state.binding || guest.guest_id != 0 || state.has_unknown_guest;
+  const bool had_guest = state.binding || guest.interface_id != 0 || state.has_unknown_guest;
   const bool has_lost_guest = had_guest && (!binding || !keeps_guest(state, *binding));
   state.binding = binding;
   state.has_unknown_guest = false;
   state.device_id = binding ? binding->device_id : 0;
-  guest.guest_id = binding ? binding->guest_id : 0;
+  guest.interface_id = binding ? binding->interface_id : 0;
   if (has_lost_guest && !is_guest_pinned(vm)) {
     guest.guest_mac_address = {};
   }
@@ -470,6 +500,7 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
                                !guests_.has_saved_address(get_pin_record_id(vm));
   return InterfaceUpdate{
       state.vm,
+      state.serial_number,
       std::move(binding),
       std::move(port),
       has_lost_guest,
@@ -480,7 +511,7 @@ std::optional<InterfaceUpdate> InterfaceReconciler::apply_binding(VmState& state
 }
 
 // A learned entry ages, after which the bridge floods, and moves to any port that uses its address.
-void InterfaceReconciler::pin_guest_entry(VmState& state, const LinkTable& links) {
+void InterfaceReconciler::pin_guest_entry(InterfaceState& state, const LinkTable& links) {
   if (!state.binding || state.binding->guest_link_index == state.binding->interface_index) {
     return;
   }
@@ -503,7 +534,7 @@ void InterfaceReconciler::pin_guest_entry(VmState& state, const LinkTable& links
   }
 }
 
-Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const VmState& state,
+Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const InterfaceState& state,
                                                                         Binding& binding) {
   const proto::Vm& vm = *state.vm;
   const GuestRecord& guest = get_guest(vm);
@@ -519,7 +550,11 @@ Result<std::shared_ptr<EthernetPort>> InterfaceReconciler::open_vm_port(const Vm
         !status) {
       spdlog::warn("vm={}: {}", vm.name(), status.error().message);
     }
+    if (!vm.guest_id().empty()) {
+      return make_label_error(vm);  // The TAP is persistent, so it can get its label now.
+    }
     binding = make_binding(vm, tap, tap);
+    binding.is_behind_switch = true;
   }
   return std::move(port);
 }

@@ -20,6 +20,11 @@ namespace blocknat::attachment {
 /// What the packet thread knows of a declared VM.
 struct VmRequest {
   std::shared_ptr<const proto::Vm> vm;
+  /// Tells two declarations with one attachment ID apart.
+  std::uint64_t serial_number = 0;
+  /// GuestIdentity::get_accepted_device_id when the VM got its first `guest_id`. That device gets
+  /// the label, so that the flows continue.
+  std::uint64_t accepted_device_id = 0;
   /// The binding of the open port, if there is one.
   std::optional<Binding> binding;
   /// The source of the VM's frames on that port, or zero.
@@ -35,8 +40,9 @@ struct VmRequest {
 using VmRequests = std::map<VmId, VmRequest>;
 
 struct InterfaceUpdate {
-  /// The pointer in the VmRequest. It tells two declarations with one ID apart.
+  /// Those of the VmRequest.
   std::shared_ptr<const proto::Vm> vm;
+  std::uint64_t serial_number = 0;
   /// After an error, the VM's port must be closed.
   Result<Binding> binding;
   /// Replaces the VM's port unless it is null.
@@ -86,8 +92,13 @@ class InterfaceReconciler {
   bool has_disarmed_watch() const;
 
  private:
-  struct VmState {
+  struct InterfaceState {
     std::shared_ptr<const proto::Vm> vm;
+    std::uint64_t serial_number = 0;
+    /// Set from a new `vm` until its first update.
+    bool needs_update = true;
+    /// See VmRequest. It counts until that update.
+    std::uint64_t accepted_device_id = 0;
     /// The last update.
     Result<Binding> binding = tl::make_unexpected(Error());
     /// The last binding that the packet thread has reported.
@@ -97,7 +108,7 @@ class InterfaceReconciler {
     InterfacePolicy observed_policy;
     /// Until then, `policy` keeps the rules that have disappeared.
     MonotonicTime policy_expiry_time;
-    /// The Binding::device_id that goes with GuestRecord::guest_id, or 0 if only that is known.
+    /// The Binding::device_id that goes with GuestRecord::interface_id, or 0 if only that is known.
     std::uint64_t device_id = 0;
     /// The VM may have flows whose owner no predecessor has recorded.
     bool has_unknown_guest = false;
@@ -117,24 +128,27 @@ class InterfaceReconciler {
   GuestRecord& get_pin_record(const proto::Vm& vm);
   void update_pin_records();
   /// Returns whether `binding` leads to the guest that owns the VM's flows.
-  bool keeps_guest(const VmState& state, const Binding& binding);
+  bool keeps_guest(const InterfaceState& state, const Binding& binding);
   void add_vm(const VmRequest& request);
   void update_underlay_links(const LinkTable& links);
   /// Like find_vm_link, but refuses a link of the underlay, which has the inbound program.
   Result<const Link*> find_usable_link(const proto::Vm& vm, const LinkTable& links) const;
+  /// Returns whether it has labeled a device.
+  bool label_accepted_devices(const LinkTable& links);
   /// Tags and watches the guests' devices. Returns the links as they are afterward.
   Result<LinkTable> mark_guest_devices(LinkTable links);
-  Result<Binding> plan_binding(VmState& state, const LinkTable& links, const HostPolicy& policy);
+  Result<Binding> plan_binding(InterfaceState& state, const LinkTable& links,
+                               const HostPolicy& policy);
   void reject_shared_interfaces(Plan& plan, const LinkTable& links) const;
   void assign_gateway_ports(Plan& plan, const LinkTable& links, const HostPolicy& policy);
   void attach_vlan_filters(const Plan& plan);
   /// Call it once the VMs that leave their gateway ports have sockets on their own interfaces.
   void release_gateway_ports(const HostPolicy& policy);
-  std::optional<InterfaceUpdate> apply_binding(VmState& state, Result<Binding> binding,
+  std::optional<InterfaceUpdate> apply_binding(InterfaceState& state, Result<Binding> binding,
                                                const LinkTable& links);
   /// Keeps the bridge of the agent's TAP from sending replies to a port that joins it later.
-  void pin_guest_entry(VmState& state, const LinkTable& links);
-  Result<std::shared_ptr<EthernetPort>> open_vm_port(const VmState& state, Binding& binding);
+  void pin_guest_entry(InterfaceState& state, const LinkTable& links);
+  Result<std::shared_ptr<EthernetPort>> open_vm_port(const InterfaceState& state, Binding& binding);
   DevicePort::SegmentSizeLookup make_segment_size_lookup(const proto::Vm& vm,
                                                          const Binding& binding,
                                                          const LinkTable& links);
@@ -145,7 +159,7 @@ class InterfaceReconciler {
   /// As of the current pass: list_underlay_links, and the interface on the underlay's subnet.
   std::vector<unsigned> underlay_indexes_;
   std::string underlay_interface_name_;
-  std::map<VmId, VmState> vms_;
+  std::map<VmId, InterfaceState> vms_;
   GuestStore& guests_;
   std::shared_ptr<fastpath::GuestWatcher> guest_watcher_;
   GatewayPorts gateway_ports_;

@@ -6,6 +6,7 @@
 #include "attachment/guest_device.h"
 #include "attachment/guest_record.h"
 #include "base/hash.h"
+#include "io/device/guest_label.h"
 #include "io/device/interfaces.h"
 #include "io/device/virtual_links.h"
 #include "io/file.h"
@@ -21,10 +22,12 @@ DeviceInterface get_interface(const proto::Vm& vm) {
 EthernetGateway make_gateway(const proto::Vm& vm, const MacAddress& guest_mac_address) {
   EthernetGateway gateway(Ipv4Address(vm.address()), Ipv4Address(vm.next_hop()));
   gateway.set_vm_mac_address(guest_mac_address);
-  if (is_guest_pinned(vm)) {
-    gateway.pin_vm_mac_address();
-  }
   return gateway;
+}
+
+/// A TAP loses its carrier when its process closes it.
+unsigned get_close_count(const Link& link, bool is_guest_tap) {
+  return is_guest_tap ? link.carrier_loss_count : 0;
 }
 
 /// A frame on the agent's TAP does not show which bridge port sent it, and the bridge decides which
@@ -43,35 +46,35 @@ Result<const Link*> find_own_tap(const std::string& name, const LinkTable& links
 
 }  // namespace
 
-Binding make_binding(const proto::Vm& vm, const Link& link, const Link& guest_link) {
+std::uint64_t compute_interface_id(const Link& link, unsigned bridge_index, bool is_guest_tap) {
   static const std::uint64_t boot_hash =
       hash_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
-  const unsigned bridge_index = is_own_tap(vm) ? 0 : link.master_index;
-  // A TAP loses its carrier when its process closes it.
-  const auto get_close_count = [&](const Link& device) {
-    return is_guest_tap(vm, device) ? device.carrier_loss_count : 0;
-  };
-  std::uint64_t guest_id = boot_hash;
-  for (const unsigned value : {link.index, bridge_index, get_close_count(link)}) {
-    guest_id = combine_hashes(guest_id, value);
+  std::uint64_t interface_id = boot_hash;
+  for (const unsigned value : {link.index, bridge_index, get_close_count(link, is_guest_tap)}) {
+    interface_id = combine_hashes(interface_id, value);
   }
-  std::uint64_t device_id = guest_id;
+  return interface_id;
+}
+
+Binding make_binding(const proto::Vm& vm, const Link& link, const Link& guest_link) {
+  Binding binding{.interface_index = link.index,
+                  .bridge_index = is_own_tap(vm) ? 0 : link.master_index,
+                  .is_guest_tap = is_guest_tap(vm, link),
+                  .is_tap_closed = is_guest_tap(vm, guest_link) && !guest_link.has_carrier,
+                  .port_index = link.index,
+                  .mtu = link.mtu};
+  binding.device_id = binding.interface_id =
+      compute_interface_id(link, binding.bridge_index, binding.is_guest_tap);
   for (const unsigned value :
-       {link.tag, link.master_index, guest_link.index, guest_link.tag, get_close_count(guest_link),
+       {link.tag, link.master_index, guest_link.index, guest_link.tag,
+        get_close_count(guest_link, is_guest_tap(vm, guest_link)),
         unsigned{guest_link.has_remote_peer}, guest_link.peer_namespace_id}) {
-    device_id = combine_hashes(device_id, value);
+    binding.device_id = combine_hashes(binding.device_id, value);
   }
-  return {.interface_index = link.index,
-          .bridge_index = bridge_index,
-          .guest_id = guest_id,
-          .interface_tag = link.tag,
-          .device_id = device_id,
-          .master_index = link.master_index,
-          .guest_link_index = guest_link.index,
-          .is_guest_tap = is_guest_tap(vm, link),
-          .is_tap_closed = is_guest_tap(vm, guest_link) && !guest_link.has_carrier,
-          .port_index = link.index,
-          .mtu = link.mtu};
+  binding.interface_tag = link.tag;
+  binding.master_index = link.master_index;
+  binding.guest_link_index = guest_link.index;
+  return binding;
 }
 
 bool is_own_tap(const proto::Vm& vm) {
@@ -79,15 +82,22 @@ bool is_own_tap(const proto::Vm& vm) {
 }
 
 bool is_guest_pinned(const proto::Vm& vm) {
-  return is_reused_name(vm.interface());
+  return vm.guest_id().empty() && is_reused_name(vm.interface());
+}
+
+std::string get_interface_name(const proto::Vm& vm) {
+  return is_attached_by_label(vm) ? make_guest_label(vm.guest_id()) : get_interface(vm).name;
 }
 
 Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links) {
-  const auto [name, creates_tap] = get_interface(vm);
-  if (creates_tap) {
+  const std::string name = get_interface_name(vm);
+  if (is_own_tap(vm)) {
     return find_own_tap(name, links);
   }
   const Link* link = links.find_by_name(name);
+  if (link == nullptr && is_attached_by_label(vm)) {
+    return make_label_error(vm);
+  }
   if (link == nullptr) {
     return make_error("cannot find interface {}: No such device", name);
   }
@@ -105,7 +115,8 @@ Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links) {
                       name, link->master_kind);
   }
   for (const std::string& other_name : link->alternative_names) {
-    if (other_name.starts_with(kGuestNamePrefix) && !name.starts_with(kGuestNamePrefix)) {
+    if (other_name.starts_with(kGuestNamePrefix) && !name.starts_with(kGuestNamePrefix) &&
+        !is_attached_by_label(vm)) {
       return make_error(
           "interface {} belongs to a guest that libvirt's hook declares under another name", name);
     }
@@ -159,10 +170,13 @@ proto::HandoverDevice export_port(const proto::Vm& vm, const Binding& binding, E
 }
 
 std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& vm,
-                                                              const proto::HandoverDevice& state) {
+                                                              const proto::HandoverDevice& state,
+                                                              const FlowOwner& owner) {
   Binding binding{.interface_index = state.interface_index(),
                   .bridge_index = state.bridge_index(),
+                  .is_behind_switch = owner.is_behind_switch,
                   .port_index = state.interface_index()};
+  static_cast<DeviceIdentity&>(binding) = owner.device;
   sockaddr_ll address{};
   socklen_t size = sizeof address;
   if (getsockname(state.packet_descriptor(), reinterpret_cast<sockaddr*>(&address), &size) == 0) {

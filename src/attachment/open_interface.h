@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "attachment/flow_owner.h"
 #include "attachment/packet_path.h"
 #include "io/device/ethernet_port.h"
 #include "protocol/handover.pb.h"
@@ -11,35 +12,24 @@
 namespace blocknat::attachment {
 
 /// How the NAT is connected to a VM.
-struct Binding {
+struct Binding : DeviceIdentity {
   /// Returns whether both can use the same EthernetPort.
   bool shares_port(const Binding& other) const {
-    return guest_id == other.guest_id && interface_tag == other.interface_tag &&
+    return interface_id == other.interface_id && interface_tag == other.interface_tag &&
            port_index == other.port_index;
   }
 
   /// The VM's interface, and its bridge or 0. It is always 0 for a TAP of the agent.
   unsigned interface_index = 0;
   unsigned bridge_index = 0;
-  /// Changes with those two, the boot, and the process that holds a guest's TAP. Flows then end,
-  /// because the guest may be another. Every release computes it alike, for the `guests` file.
-  std::uint64_t guest_id = 0;
-  /// Link::tag, which tells the interface from an earlier one with its index.
-  std::uint32_t interface_tag = 0;
-  /// Changes with those two, with the namespace of a veth's peer and, for a TAP of the agent, with
-  /// its bridge and the guest's port. Flows then end too. All three are 0 for a port that is
-  /// imported without a FlowOwner.
-  std::uint64_t device_id = 0;
-  /// For a TAP of the agent: its master or 0, and the guest's port on that bridge or else the TAP.
-  /// `guest_link_index` is 0 for a port that is imported without a FlowOwner.
-  unsigned master_index = 0;
-  unsigned guest_link_index = 0;
   /// The VM's interface is a TAP that the guest's process holds. It is false for an imported port.
   bool is_guest_tap = false;
   /// The guest's device is a TAP that no process has open. Opening it changes none of the IDs.
   bool is_tap_closed = false;
-  /// Of the GuestWatch that has `device_id` while the guest is there, or 0 without one.
-  std::uint32_t watch_index = 0;
+  /// See has_hidden_switch.
+  bool is_behind_switch = false;
+  /// The label that has selected the device. Empty without a `guest_id`, or for an imported port.
+  std::string label;
   /// The interface that the NAT uses: the VM's, or its gateway port.
   unsigned port_index = 0;
   PacketPath path = PacketPath::UserSpace;
@@ -49,6 +39,8 @@ struct Binding {
   bool operator==(const Binding&) const = default;
 };
 
+/// Returns DeviceIdentity::interface_id. `bridge_index` and `is_guest_tap` are those of Binding.
+std::uint64_t compute_interface_id(const Link& link, unsigned bridge_index, bool is_guest_tap);
 /// Returns a binding to `link` itself, without a fast path. See find_guest_link for `guest_link`.
 Binding make_binding(const proto::Vm& vm, const Link& link, const Link& guest_link);
 
@@ -58,6 +50,8 @@ bool is_own_tap(const proto::Vm& vm);
 /// none.
 bool is_guest_pinned(const proto::Vm& vm);
 
+/// Returns the name, possibly an alternative one, that selects the VM's interface.
+std::string get_interface_name(const proto::Vm& vm);
 /// Returns the VM's interface if it is fit for use, or null for a TAP that is yet to be created.
 Result<const Link*> find_vm_link(const proto::Vm& vm, const LinkTable& links);
 
@@ -73,6 +67,7 @@ Result<std::unique_ptr<EthernetPort>> open_port(const proto::Vm& vm, const Bindi
 proto::HandoverDevice export_port(const proto::Vm& vm, const Binding& binding, EthernetPort& port);
 /// Duplicates the descriptors in `state`.
 std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& vm,
-                                                              const proto::HandoverDevice& state);
+                                                              const proto::HandoverDevice& state,
+                                                              const FlowOwner& owner);
 
 }  // namespace blocknat::attachment

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include "io/device/guest_label.h"
 #include "io/device/netlink.h"
 #include "io/device/routing_request.h"
 
@@ -54,6 +55,7 @@ void TapMonitor::read_notifications() {
     // A bridge announces its ports with the family AF_BRIDGE.
     if (const auto& body = get_body<ifinfomsg>(message); body.ifi_family == AF_UNSPEC) {
       taps_.erase(body.ifi_index);
+      labels_.erase(body.ifi_index);
       std::erase_if(ports_,
                     [&](const auto& port) { return std::cmp_equal(port.second, body.ifi_index); });
       if (message->nlmsg_type == RTM_NEWLINK) {
@@ -70,6 +72,7 @@ void TapMonitor::read_notifications() {
   lock.lock();
   if (links) {
     taps_.clear();
+    labels_.clear();
     ports_.clear();
     for (const auto& [index, link] : links->get_links()) {
       record_link(link);
@@ -81,22 +84,27 @@ void TapMonitor::read_notifications() {
   }
 }
 
-bool TapMonitor::has_guest(const proto::Vm& vm, const Binding& binding) {
+bool TapMonitor::has_guest(const Binding& binding, bool is_own_tap) {
   std::unique_lock lock(mutex_);
   const bool is_current = wait_for_notifications(lock);
+  const auto has_label = [&](unsigned index) {
+    const auto labels = labels_.find(index);
+    return labels != labels_.end() && std::ranges::count(labels->second, binding.label) != 0;
+  };
+  if (!binding.label.empty() && !(is_current && (has_label(binding.interface_index) ||
+                                                 has_label(binding.guest_link_index)))) {
+    return false;
+  }
   const auto tap = taps_.find(binding.interface_index);
   if (tap == taps_.end()) {
     return !binding.is_guest_tap;  // The links may not have been listed yet.
   }
-  // A predecessor without a FlowOwner leaves the ID to the first pass.
-  return binding.guest_id == 0 ||
-         (is_current && make_binding(vm, tap->second, tap->second).guest_id == binding.guest_id);
+  const unsigned bridge_index = is_own_tap ? 0 : tap->second.master_index;
+  return is_current &&
+         compute_interface_id(tap->second, bridge_index, !is_own_tap) == binding.interface_id;
 }
 
 bool TapMonitor::has_guest_port(const Binding& binding) {
-  if (binding.guest_link_index == 0) {
-    return true;
-  }
   std::unique_lock lock(mutex_);
   const bool is_current = wait_for_notifications(lock);
   const auto tap = taps_.find(binding.interface_index);
@@ -111,6 +119,9 @@ bool TapMonitor::has_guest_port(const Binding& binding) {
 void TapMonitor::record_link(const Link& link) {
   if (link.master_kind == "bridge") {
     ports_.emplace(link.master_index, link.index);
+  }
+  if (std::vector<std::string> labels = list_guest_labels(link); !labels.empty()) {
+    labels_[link.index] = std::move(labels);
   }
   if (link.kind == "tun") {
     taps_[link.index] = link;

@@ -25,8 +25,9 @@ class TapMonitor {
 
   /// Blocks until the links have been listed, or for at most 1 s.
   void wait_for_links();
-  /// Returns false if another process than that of `binding` may have the VM's TAP.
-  bool has_guest(const proto::Vm& vm, const Binding& binding);
+  /// Returns false if another process than that of `binding` may have the VM's TAP, or its
+  /// device has lost its label.
+  bool has_guest(const Binding& binding, bool is_own_tap);
   /// Returns false if the agent's TAP leads to another device than that of `binding`.
   bool has_guest_port(const Binding& binding);
 
@@ -47,6 +48,7 @@ class TapMonitor {
   std::condition_variable has_read_;
   /// Keyed by interface index.
   std::map<unsigned, Link> taps_;
+  std::map<unsigned, std::vector<std::string>> labels_;
   /// The index of each bridge with that of each of its ports.
   std::set<std::pair<unsigned, unsigned>> ports_;
   bool is_complete_ = false;

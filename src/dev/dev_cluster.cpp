@@ -46,7 +46,7 @@ Result<std::map<std::string, VmAttachment>> fetch_vms(api::ApiClient& client) {
         page, client.get(api::make_target("/v1/vms", {{"page_token", page_token}})));
     for (const boost::json::value& vm : page.at("vms").as_array()) {
       vms[get_string(vm, "name")] = {get_string(vm, "host"), get_string(vm, "address"),
-                                     get_string(vm, "interface")};
+                                     get_string(vm, "interface"), get_string(vm, "guest_id")};
     }
     page_token = get_string(page, "next_page_token");
   } while (!page_token.empty());

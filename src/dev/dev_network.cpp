@@ -7,6 +7,8 @@
 
 #include "base/hash.h"
 #include "io/device/ethernet.h"
+#include "io/device/guest_label.h"
+#include "state/resources/vm_interface.h"
 
 namespace blocknat::dev {
 namespace {
@@ -34,9 +36,7 @@ std::string make_guest_mac_address(const std::string& vm_name) {
 
 /// Only such names are written into ip commands.
 bool is_plain_device_name(const std::string& name) {
-  return !name.empty() && std::ranges::all_of(name, [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '-' || character == '_' || character == '.';
-  });
+  return parse_device_interface(name).has_value();
 }
 
 }  // namespace
@@ -194,7 +194,8 @@ Status DevNetwork::connect_fabric(const std::vector<NodeSpec>& nodes) {
 Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms) {
   std::erase_if(vm_links_, [&](const auto& entry) {
     const auto declared = vms.find(entry.first);
-    const bool is_stale = declared == vms.end() || declared->second != entry.second.attachment;
+    const bool is_stale =
+        declared == vms.end() || !declared->second.keeps_guest(entry.second.attachment);
     if (is_stale && entry.second.has_devices) {
       disconnect_vm(entry.first, entry.second);
     }
@@ -202,6 +203,11 @@ Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms)
   });
   std::map<std::string, Status> results;
   for (const auto& [name, attachment] : vms) {
+    if (const auto link = vm_links_.find(name);
+        link != vm_links_.end() && link->second.attachment.guest_id != attachment.guest_id) {
+      link->second.attachment.guest_id = attachment.guest_id;
+      link->second.is_complete = false;
+    }
     if (node_namespaces_.contains(attachment.host) &&
         !attachment.interface.starts_with(kLibvirtPrefix) &&
         is_plain_device_name(get_device_name(attachment)) &&
@@ -237,6 +243,11 @@ Status DevNetwork::complete_vm_link(const std::string& name, VmLink& link) {
         node_namespaces_.at(link.attachment.host)
             .run_ip_commands(fmt::format("link set dev {} master {} up\n",
                                          get_device_name(link.attachment), link.bridge_name)));
+  }
+  if (const VmAttachment& attachment = link.attachment; !attachment.guest_id.empty()) {
+    BLOCKNAT_RETURN_IF_ERROR(node_namespaces_.at(attachment.host).call_inside([&] {
+      return label_guest_device(attachment.guest_id, get_device_name(attachment));
+    }));
   }
   link.is_complete = true;
   return {};

@@ -19,8 +19,14 @@ struct VmAttachment {
   std::string host;
   std::string address;
   std::string interface;
+  std::string guest_id;
 
-  bool operator==(const VmAttachment&) const = default;
+  /// A VM's first `guest_id` names its present guest.
+  bool keeps_guest(const VmAttachment& previous) const {
+    return host == previous.host && address == previous.address &&
+           interface == previous.interface &&
+           (previous.guest_id.empty() || guest_id == previous.guest_id);
+  }
 };
 
 /// The namespaces and links of a development cluster. None has a route off the machine.

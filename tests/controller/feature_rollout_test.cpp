@@ -82,12 +82,12 @@ class OutdatedNodeTest : public testing::Test, protected TestRegion {
   }
 };
 
-TEST_F(OutdatedNodeTest, AgentGetsNoVmWhosePolicyItWouldIgnore) {
+TEST_F(OutdatedNodeTest, AgentGetsNoVmWhoseGuestIdItWouldIgnore) {
   old_nodes = {"host-0", "host-1", "host-2"};
-  proto::VmSuspension& suspension = *manifest.add_vm_suspensions();
-  suspension.set_name("vm-0");
-  suspension.set_suspended(true);
-  manifest.mutable_gateways(1)->add_denied_destinations();
+  old_node_features = make_node_version().features() & ~to_mask(Feature::GuestIds);
+  for (const int index : {0, 2, 3}) {
+    manifest.mutable_vms(index)->set_guest_id("guest");
+  }
   ASSERT_TRUE(apply_request(manifest).has_value());
   EXPECT_EQ(count_vms(0), 0);
   EXPECT_EQ(count_vms(1), 1);

@@ -84,11 +84,11 @@ std::optional<Alert> find_outdated_agent_alert(const ClusterView& view) {
   for (const proto::Host& host : resources.get_hosts()) {
     const HostRecord& record = view.hosts.get_record(HostId(host.uid()));
     if (record.config_digest != 0 &&
-        !has_feature(record.node_version.features(), Feature::VmPolicy) &&
+        !has_feature(record.node_version.features(), Feature::GuestIds) &&
         has_restricted_vm(resources, host)) {
       return Alert{"AgentOutdated",
-                   fmt::format("upgrade host {}: release {} cannot enforce a suspension or "
-                               "denied_destinations, so its VMs that have either are detached",
+                   fmt::format("upgrade host {}: release {} cannot check a guest_id, so its "
+                               "VMs that have one are detached",
                                host.name(), get_release(record.node_version))};
     }
   }

@@ -16,7 +16,7 @@ std::vector<PendingFeature> list_pending_features(const ClusterView& view);
 /// Returns the mask of the features that are enabled, or that a leader may enable now.
 std::uint64_t compute_available_features(const ClusterView& view);
 
-/// Names a host whose agent is not given some of its VMs, because it lacks Feature::VmPolicy.
+/// Names a host whose agent is not given some of its VMs, because it lacks Feature::GuestIds.
 std::optional<Alert> find_outdated_agent_alert(const ClusterView& view);
 
 /// Returns the release of a node that has sent `version`.

@@ -172,7 +172,7 @@ bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_
   update.set_process_nonce(incarnation.process_nonce);
   update.set_enabled_features(state_.get_enabled_features());
   update.set_vm_leases_enabled(has_feature(state_.get_enabled_features(), Feature::VmLeases));
-  const bool omits_restricted_vms = !has_feature(agent_features, Feature::VmPolicy) &&
+  const bool omits_restricted_vms = !has_feature(agent_features, Feature::GuestIds) &&
                                     has_restricted_vm(state_.get_resources(), host);
   // With another digest, the agent gets the omitted VMs once it is upgraded.
   update.set_config_digest(omits_restricted_vms ? ~get_config_digest(host) | 1
@@ -236,7 +236,7 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
   }
   for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host.uid())) {
     const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
-    if (!omits_restricted_vms || !is_restricted(resources, vm)) {
+    if (!omits_restricted_vms || !is_restricted(vm)) {
       *config.add_vms() = vm;
     }
   }

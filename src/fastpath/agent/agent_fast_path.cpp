@@ -225,9 +225,10 @@ void AgentFastPath::refresh_vm(VmId vm_id) {
   }
 }
 
-void AgentFastPath::set_forwarding(VmId vm_id, bool may_forward) {
+void AgentFastPath::set_forwarding(VmId vm_id, bool may_forward, MonotonicTime reply_deadline) {
   if (const auto entry = vms_.find(vm_id); entry != vms_.end()) {
     entry->second.attachment.may_forward = may_forward;
+    entry->second.attachment.reply_deadline = reply_deadline;
     if (!is_same_mac_address(ports_[entry->second.vm_index].interface.ethernet.destination, {})) {
       refresh_vm(vm_id);
     }
@@ -269,6 +270,11 @@ void AgentFastPath::publish_port(const Vm& vm) {
     port.watch_index = attachment.watch_index;
     port.device_id = attachment.device_id;
   }
+  flow::store_shared(
+      port.reply_deadline_ns,
+      attachment.reply_deadline == kNoDeadline
+          ? 0
+          : std::max<std::uint64_t>(attachment.reply_deadline.time_since_epoch().count(), 1));
   // Until the daemon has learned the guest's MAC address from its socket, that is zero.
   set_enabled(port, !is_disabled_ && attachment.may_forward &&
                         !is_same_mac_address(interface.ethernet.destination, {}));

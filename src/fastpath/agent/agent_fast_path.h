@@ -34,6 +34,8 @@ struct VmAttachment {
   std::uint64_t device_id = 0;
   /// If it is false, the programs leave all of the VM's packets to the daemon.
   bool may_forward = true;
+  /// After this time, they leave the VM's replies to the daemon.
+  MonotonicTime reply_deadline = kNoDeadline;
 };
 
 /// Connects the agent's programs to the VMs' interfaces and to the underlay. The programs continue
@@ -67,8 +69,8 @@ class AgentFastPath {
   bool take_guest_change(VmId vm_id);
   /// Applies the MAC address that the VM's gateway has learned.
   void refresh_vm(VmId vm_id);
-  /// Sets VmAttachment::may_forward. A port without a MAC address gets none before refresh_vm.
-  void set_forwarding(VmId vm_id, bool may_forward);
+  /// Sets these fields of VmAttachment. A port without a MAC address gets none before refresh_vm.
+  void set_forwarding(VmId vm_id, bool may_forward, MonotonicTime reply_deadline);
 
   BorderRoutes& get_border_routes() { return border_routes_; }
   void set_host_id(HostId host_id) { settings_.host_id = host_id.get_value(); }

@@ -96,6 +96,9 @@ struct alignas(64) VmPort {
   /// Unless it is 0, the port counts as disabled while that GuestWatch has another `device_id`.
   uint32_t watch_index;
   uint64_t device_id;
+  /// On CLOCK_MONOTONIC, or 0 for none. After it, the programs leave the replies to the daemon,
+  /// which has not heard the guest (P1). It changes while the port is enabled.
+  uint64_t reply_deadline_ns;
 };
 static_assert(sizeof(VmPort) == 64);
 

@@ -471,6 +471,10 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
   if (vm == nullptr) {
     return kNoFlow;
   }
+  if (const uint64_t deadline_ns = flow::load_shared(port->reply_deadline_ns);
+      deadline_ns != 0 && state.context.time_ns >= deadline_ns) {
+    return kNoFlow;
+  }
   if (const flow::PacketCheck check =
           flow::check_router_limits(BufferPacket{buffer, state}, state.interface.max_packet_size);
       check != flow::PacketCheck::Passed) {

@@ -46,6 +46,7 @@ bool EthernetGateway::accept_ipv4_frame(std::span<const std::uint8_t> frame) {
   }
   if (has_vm_address) {
     set_vm_mac_address(ethernet.source);
+    has_guest_activity_ = true;
   }
   return true;
 }
@@ -71,6 +72,8 @@ std::optional<ArpFrame> EthernetGateway::answer_arp_request(std::span<const std:
     mark_pin_ambiguous();
     add_alternative_address(request.sender_mac_address);
   }
+  has_guest_activity_ |=
+      has_vm_address && request.sender_mac_address == outgoing_header_.destination;
   if (!is_request || request.target_address.get() != next_hop_.get_value() ||
       !accept_station(request.sender_mac_address, has_vm_address)) {
     return std::nullopt;
@@ -110,11 +113,24 @@ ArpFrame EthernetGateway::make_guest_query() const {
   return query;
 }
 
+ArpFrame EthernetGateway::make_guest_probe() const {
+  ArpFrame probe = make_guest_query();
+  probe.ethernet.destination = outgoing_header_.destination;
+  return probe;
+}
+
 ArpFrame EthernetGateway::make_announcement(const MacAddress& mac_address) const {
   ArpFrame announcement = make_guest_query();
   announcement.ethernet.destination = mac_address;
   announcement.target_address = announcement.sender_address;
   return announcement;
+}
+
+void EthernetGateway::unpin_vm_mac_address() {
+  is_pinned_ = false;
+  pin_state_ = PinState::Final;
+  alternative_addresses_.clear();
+  refused_station_.reset();
 }
 
 void EthernetGateway::add_alternative_address(const MacAddress& mac_address) {

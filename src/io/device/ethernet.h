@@ -63,6 +63,7 @@ class EthernetGateway {
 
   /// Sets the further addresses from which the VM may ask for the next hop.
   void set_prefixes(std::vector<Prefix> prefixes) { prefixes_ = std::move(prefixes); }
+  bool has_prefixes() const { return !prefixes_.empty(); }
 
   /// Returns whether `frame` is an IPv4 packet addressed to the gateway.
   bool accept_ipv4_frame(std::span<const std::uint8_t> frame);
@@ -74,6 +75,8 @@ class EthernetGateway {
   bool is_undeclared_request(std::span<const std::uint8_t> frame) const;
   /// Returns the next hop's ARP request for the VM's address.
   ArpFrame make_guest_query() const;
+  /// The same for the VM's known MAC address alone.
+  ArpFrame make_guest_probe() const;
   /// Returns the next hop's gratuitous ARP request for the station with `mac_address` alone. Other
   /// VMs on its network know the same next hop by other MAC addresses.
   ArpFrame make_announcement(const MacAddress& mac_address) const;
@@ -86,9 +89,12 @@ class EthernetGateway {
   void clear_vm_mac_address() { outgoing_header_.destination = {}; }
   /// Returns true once after another station has started to use the VM's address.
   bool take_station_change() { return std::exchange(has_station_changed_, false); }
+  /// Returns true once after a frame from both the VM's address and its known MAC address.
+  bool take_guest_activity() { return std::exchange(has_guest_activity_, false); }
 
   /// Makes the VM's MAC address final once it is known. Other stations' frames are then refused.
   void pin_vm_mac_address() { is_pinned_ = true; }
+  void unpin_vm_mac_address();
   /// Returns whether the pin comes from an ARP reply that another MAC address has sent too, as
   /// Linux does on each of its devices. The first to send anything else from the VM's address gets
   /// the pin.
@@ -115,6 +121,7 @@ class EthernetGateway {
   std::vector<Prefix> prefixes_;
   EthernetHeader outgoing_header_{};
   bool has_station_changed_ = false;
+  bool has_guest_activity_ = false;
   bool is_pinned_ = false;
   PinState pin_state_ = PinState::Final;
   std::vector<MacAddress> alternative_addresses_;

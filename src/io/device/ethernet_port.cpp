@@ -21,7 +21,7 @@ std::span<const std::uint8_t> view_bytes(const Value& value) {
 }
 
 /// The sender of a request repeats it if it or its reply is lost.
-void send_arp_frame(int descriptor, const ArpFrame& frame) {
+void write_arp_frame(int descriptor, const ArpFrame& frame) {
   const ArpMessage message{.frame = frame};
   std::ignore = write(descriptor, &message, sizeof message);
 }
@@ -43,14 +43,8 @@ void EthernetPort::answer_arp_requests() {
   }
 }
 
-void EthernetPort::send_guest_query() {
-  send_arp_frame(arp_descriptor_.is_valid() ? get_arp_descriptor() : get_descriptor(),
-                 gateway_.make_guest_query());
-}
-
-void EthernetPort::send_announcement(const MacAddress& mac_address) {
-  send_arp_frame(arp_descriptor_.is_valid() ? get_arp_descriptor() : get_descriptor(),
-                 gateway_.make_announcement(mac_address));
+void EthernetPort::send_arp_frame(const ArpFrame& frame) {
+  write_arp_frame(arp_descriptor_.is_valid() ? get_arp_descriptor() : get_descriptor(), frame);
 }
 
 std::uint64_t EthernetPort::query_overflow_count() const {
@@ -72,7 +66,7 @@ bool EthernetPort::accept_frame(std::span<const std::uint8_t> frame) {
 
 void EthernetPort::answer_arp_request(int descriptor, std::span<const std::uint8_t> frame) {
   if (const std::optional<ArpFrame> reply = gateway_.answer_arp_request(frame)) {
-    send_arp_frame(descriptor, *reply);
+    write_arp_frame(descriptor, *reply);
   } else if (gateway_.is_undeclared_request(frame)) {
     undeclared_request_time_ = get_monotonic_time();
   }

@@ -15,10 +15,7 @@ class EthernetPort final : public DevicePort {
   /// Returns -1, or a descriptor that needs answer_arp_requests when it is readable.
   int get_arp_descriptor() const { return arp_descriptor_.get(); }
   void answer_arp_requests();
-  /// Asks the guest for its MAC address.
-  void send_guest_query();
-  /// See EthernetGateway::make_announcement.
-  void send_announcement(const MacAddress& mac_address);
+  void send_arp_frame(const ArpFrame& frame);
 
   EthernetGateway& get_gateway() { return gateway_; }
   /// Returns when a frame last matched EthernetGateway::is_undeclared_request.

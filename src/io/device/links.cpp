@@ -70,6 +70,18 @@ Link parse_link(const nlmsghdr* message) {
   return link;
 }
 
+Result<Link> query_veth_peer(const Link& veth) {
+  RoutingRequest request(RTM_GETLINK, /*flags=*/0,
+                         ifinfomsg{.ifi_index = static_cast<int>(veth.peer_index)});
+  if (veth.has_remote_peer) {
+    mnl_attr_put_u32(request.get_message(), IFLA_TARGET_NETNSID, veth.peer_namespace_id);
+  }
+  if (!request.execute()) {
+    return make_system_error("cannot query the peer of interface {}", veth.name);
+  }
+  return parse_link(request.get_message());
+}
+
 Result<LinkTable> LinkTable::query() {
   LinkTable table;
   const auto add_link = [&](const nlmsghdr* message) {

@@ -53,6 +53,9 @@ struct Link {
 /// `message` is an RTM_NEWLINK.
 Link parse_link(const nlmsghdr* message);
 
+/// Returns the peer of a veth, also from another network namespace.
+Result<Link> query_veth_peer(const Link& veth);
+
 class LinkTable {
  public:
   /// Waits for the kernel's RTNL lock. Fails if interfaces keep changing during the dump.

@@ -20,6 +20,15 @@ RoutingRequest make_link_request(std::uint16_t type, unsigned interface_index,
           ifinfomsg{.ifi_family = family, .ifi_index = static_cast<int>(interface_index)}};
 }
 
+bool change_alternative_name(std::uint16_t type, unsigned interface_index,
+                             const std::string& name) {
+  RoutingRequest request = make_link_request(type, interface_index);
+  nlattr* properties = mnl_attr_nest_start(request.get_message(), IFLA_PROP_LIST);
+  mnl_attr_put_strz(request.get_message(), IFLA_ALT_IFNAME, name.c_str());
+  mnl_attr_nest_end(request.get_message(), properties);
+  return request.execute();
+}
+
 /// Fails harmlessly on a kernel without IPv6.
 void disable_ipv6_addresses(unsigned interface_index) {
   RoutingRequest request = make_link_request(RTM_SETLINK, interface_index);
@@ -81,6 +90,21 @@ Status set_link_alias(unsigned interface_index, const std::string& alias) {
   mnl_attr_put_str(request.get_message(), IFLA_IFALIAS, alias.c_str());
   if (!request.execute()) {
     return make_system_error("cannot set the alias of interface_index={}", interface_index);
+  }
+  return {};
+}
+
+Status add_alternative_name(unsigned interface_index, const std::string& name) {
+  if (!change_alternative_name(RTM_NEWLINKPROP, interface_index, name)) {
+    return make_system_error("cannot add the name {} to interface_index={}", name, interface_index);
+  }
+  return {};
+}
+
+Status delete_alternative_name(unsigned interface_index, const std::string& name) {
+  if (!change_alternative_name(RTM_DELLINKPROP, interface_index, name)) {
+    return make_system_error("cannot remove the name {} from interface_index={}", name,
+                             interface_index);
   }
   return {};
 }

@@ -27,6 +27,8 @@ struct VethPair {
 Result<VethPair> create_veth_pair(const VethPairOptions& options);
 Status delete_link(unsigned interface_index);
 Status set_link_alias(unsigned interface_index, const std::string& alias);
+Status add_alternative_name(unsigned interface_index, const std::string& name);
+Status delete_alternative_name(unsigned interface_index, const std::string& name);
 Status set_link_mtu(unsigned interface_index, unsigned mtu);
 /// Makes Linux 6.8 and later handle a change of the interface's carrier now instead of within 1 s.
 Status sync_link_state(unsigned interface_index);

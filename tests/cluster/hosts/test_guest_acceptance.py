@@ -11,8 +11,7 @@ import time
 
 import pytest
 
-from attachments import (FAST_PATH_MODES, LIBVIRT_HOOK, UdpFlow, configure_hook, declare_vm, get_link, run_ip_commands,
-                         start_region, wait_for_guest)
+from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, get_link, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import wait_until
 from network_namespace import NetworkNamespace
 from released_programs import build_released_programs
@@ -20,11 +19,6 @@ from repository import BINARY_DIRECTORY
 
 ETH_P_IP = 0x0800
 SO_RCVBUFFORCE = 33
-# As libvirt 9.0 passes it to the `release` operation: without the <target> of an automatically named device.
-RELEASED_DOMAIN_XML = """<domain><name>web</name><uuid>6f1c1f0e-0000-4000-8000-000000000001</uuid>
-  <metadata><nat xmlns="urn:blocknat:libvirt:1" gateway="shop" address="10.0.0.5"/></metadata>
-  <devices><interface type="bridge"><mac address="52:54:00:00:00:0a"/><source bridge="br0"/></interface></devices>
-</domain>"""
 
 
 @pytest.fixture
@@ -163,18 +157,6 @@ def test_macvlan_guest_that_joins_a_bridge_before_its_first_packet_has_the_nat(c
 
     assert has_nat(cluster, guest), "the guest's frames are dropped as other_guest"
     wait_until(lambda: path.read_text().count(" web ") == 1, description="the final pin")
-
-
-def test_declaration_of_the_previous_hook_is_deleted_when_its_guest_stops(create_cluster, tmp_path):
-    cluster = start_region(create_cluster(), "auto")
-    variables = configure_hook(cluster, tmp_path, "host-0")
-    (tmp_path / "virsh").write_text("#!/bin/sh\n")  # No domain runs.
-    (tmp_path / "virsh").chmod(0o755)
-    declare_vm(cluster, "web", "10.0.0.5", "vnet0")
-
-    cluster.run_in("host-0", "env", *variables, LIBVIRT_HOOK, "web", "release", "end", "-", input=RELEASED_DOMAIN_XML)
-
-    assert becomes_true(lambda: not cluster.get_json("get", "vms")["vms"]), "vm web is still declared"
 
 
 def open_flow_on_own_tap(create_cluster, directory, guest, program_directory):

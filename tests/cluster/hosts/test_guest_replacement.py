@@ -1,14 +1,11 @@
 """A guest that replaces another gets none of its replies (P1), whatever the agent's state and disk."""
 
 import contextlib
-import fcntl
 import json
 import os
-import select
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import time
 
@@ -19,20 +16,15 @@ from scapy.layers.l2 import Ether
 from attachments import (FAST_PATH_MODES, UdpFlow, declare_vm, get_link, receive_token, run_ip_commands, start_region,
                          wait_for_guest)
 from dev_cluster import KERNEL_VERSION, wait_until
+from guests import (AGENT_FAULTS, FIRST_MAC_ADDRESS, INTERFACE, SECOND_MAC_ADDRESS, TapFlow, VethGuest, attach_guest,
+                    open_tap, receives_text, set_agent_state, wait_for_diagnosis, wait_for_fast_path)
 from known_bugs import assert_fixed, mark_known_bug
-from network_namespace import IFF_NO_PI, TUNSETIFF, NetworkNamespace
+from network_namespace import NetworkNamespace
 from released_programs import build_released_programs
 from repository import BINARY_DIRECTORY
 from tcp_pairs import SERVER_ADDRESS
 from tcx_programs import attach_redirect_program
 
-ETH_P_IP = 0x0800
-IFF_TAP = 0x0002
-# The dev cluster creates no veth for a name with this prefix.
-INTERFACE = "bn-web"
-FIRST_MAC_ADDRESS, SECOND_MAC_ADDRESS = "02:00:00:00:00:0a", "02:00:00:00:00:0b"
-# The `dev` commands that stop and continue the agent.
-AGENT_FAULTS = {"running": None, "paused": ("pause", "resume"), "dead": ("kill", "start")}
 IFB_REDIRECTS = {
     "tc": f"""tc qdisc replace dev {INTERFACE} ingress
         tc filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper""",
@@ -52,71 +44,10 @@ def cluster(request, create_cluster):
     return started
 
 
-class VethGuest:
-    """A network namespace with the address 10.0.0.5, behind a new veth of host-0."""
-
-    def __init__(self, cluster, namespace, interface, mac_address, options=""):
-        self.cluster = cluster
-        self.interface = interface
-        run_ip_commands(cluster, "host-0", f"link add {interface} {options} up type veth "
-                                           f"peer name eth0 address {mac_address} netns {namespace.path}")
-        self.take_device(namespace)
-
-    def take_device(self, namespace):
-        """Makes this the guest in `namespace`, which has the veth's peer."""
-        self.namespace = namespace
-        self.capture = namespace.call(
-            lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)))
-        namespace.run_script("ip link set eth0 up promisc on; ip address add 10.0.0.5/32 dev eth0;"
-                             "ip route add default via 169.254.1.1 dev eth0 onlink")
-        wait_until(lambda: get_link(self.cluster, "host-0", self.interface)["operstate"] == "UP")
-
-    def create_flow(self):
-        return UdpFlow(self.cluster, self.namespace.call(lambda: socket.socket(type=socket.SOCK_DGRAM)))
-
-    def open_flow(self):
-        flow = self.create_flow()
-        wait_until(flow.passes_both)
-        wait_for_fast_path(self.cluster, flow.passes_both)
-        return flow
-
-    def captures_reply(self, flow):
-        """Returns whether a reply of `flow` arrives now, or one has arrived before."""
-        flow.server.sendto(b"late reply", flow.public_endpoint)
-        return receives_text(self.capture, b"late reply")
-
-
 @pytest.fixture
 def create_guest(cluster):
     with contextlib.ExitStack() as stack:
         yield lambda *arguments: VethGuest(cluster, stack.enter_context(NetworkNamespace.create()), *arguments)
-
-
-def receives_text(device, text):
-    while select.select([device], [], [], 0.3)[0]:
-        if text in os.read(device.fileno(), 2000):
-            return True
-    return False
-
-
-def wait_for_fast_path(cluster, passes_reply):
-    def count_packets():
-        return cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction="inbound")
-
-    if cluster.has_fast_path:
-        initial_count = count_packets()
-        wait_until(lambda: passes_reply() and count_packets() > initial_count)
-
-
-@contextlib.contextmanager
-def set_agent_state(cluster, agent_state):
-    commands = AGENT_FAULTS[agent_state]
-    if commands:
-        cluster.run_cli("dev", commands[0], "host-0")
-    yield
-    if commands:
-        cluster.run_cli("dev", commands[1], "host-0")
-    wait_for_guest(cluster, "neighbor")
 
 
 def get_guests_path(cluster):
@@ -358,45 +289,11 @@ def test_restart_tells_guests_apart_without_a_current_guests_file(cluster, creat
     wait_until(successor_flow.passes_reply)
 
 
-def open_tap(cluster):
-    def open_device():
-        descriptor = os.open("/dev/net/tun", os.O_RDWR)
-        fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", INTERFACE.encode(), IFF_TAP | IFF_NO_PI))
-        return open(descriptor, "r+b", buffering=0)
-
-    return cluster.call_in("host-0", open_device)
-
-
-class TapFlow:
-    """A UDP flow of the process that has `tap` open. Every process uses the same addresses."""
-
-    def __init__(self, cluster, tap):
-        self.server = cluster.create_socket("internet", socket.SOCK_DGRAM)
-        self.server.bind((SERVER_ADDRESS, 0))
-        self.request = self.build_request(b"request")
-
-        def passes_both():
-            tap.write(self.request)
-            self.public_endpoint = receive_token(self.server, b"request", timeout=0.3)
-            return self.public_endpoint and self.passes_reply(tap)
-
-        wait_until(passes_both)
-        wait_for_fast_path(cluster, passes_both)
-
-    def build_request(self, payload):
-        return bytes(Ether(src=FIRST_MAC_ADDRESS, dst="02:62:0a:00:00:05") / IP(src="10.0.0.5", dst=SERVER_ADDRESS)
-                     / UDP(sport=5000, dport=self.server.getsockname()[1]) / payload)
-
-    def passes_reply(self, tap):
-        """Returns whether a reply arrives now, or one has arrived before."""
-        text = f"reply from {self.server.getsockname()}".encode()
-        self.server.sendto(text, self.public_endpoint)
-        return receives_text(tap, text)
-
-
-def declare_persistent_tap(cluster):
+def declare_persistent_tap(cluster, **fields):
     run_ip_commands(cluster, "host-0", f"tuntap add {INTERFACE} mode tap", f"link set {INTERFACE} up")
-    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+    if "guest_id" in fields:
+        attach_guest(cluster, fields["guest_id"], INTERFACE)
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE, **fields)
 
 
 @pytest.mark.parametrize("agent_state", AGENT_FAULTS)
@@ -793,11 +690,33 @@ def test_agent_that_is_stopped_before_its_write_delivers_no_reply_to_the_next_pr
     assert not delivers_stopped_write_to_next_process(cluster, tmp_path / "trace")
 
 
-@mark_known_bug("N81", "without BPF, nothing stops a write that follows the check of the guest", is_race=True)
-def test_agent_without_bpf_that_is_stopped_before_its_write_delivers_no_reply(create_cluster, tmp_path):
-    has_reply = delivers_stopped_write_to_next_process(start_region_without_bpf(create_cluster, tmp_path),
-                                                       tmp_path / "trace")
-    assert_fixed(not has_reply, "the next process received a reply")
+def test_agent_without_bpf_passes_no_persistent_tap_from_one_guest_to_another(create_cluster, tmp_path):
+    cluster = start_region_without_bpf(create_cluster, tmp_path)
+    declare_persistent_tap(cluster)
+
+    with open_tap(cluster) as tap:
+        wait_for_diagnosis(cluster, "give the VM a guest_id")
+        assert cluster.get_metric("host-0", "blocknat_agent_vm_paths") == 0
+
+        attach_guest(cluster, "first", INTERFACE)
+        declare_vm(cluster, "web", "10.0.0.5", INTERFACE, guest_id="first")
+        TapFlow(cluster, tap)
+
+    assert "delete the TAP" in attach_guest(cluster, "second", INTERFACE, check=False).stderr
+    assert "blocknat-guest.first" in get_link(cluster, "host-0", INTERFACE)["altnames"]
+
+
+def test_resumed_agent_without_bpf_delivers_no_queued_reply_to_a_relabeled_veth(create_cluster, tmp_path):
+    cluster = start_region_without_bpf(create_cluster, tmp_path)
+    with NetworkNamespace.create() as namespace:
+        guest = VethGuest(cluster, namespace, INTERFACE, FIRST_MAC_ADDRESS)
+        attach_guest(cluster, "first", INTERFACE)
+        declare_vm(cluster, "web", "10.0.0.5", INTERFACE, guest_id="first")
+        flow = guest.open_flow()
+
+        with delay_interface_passes(cluster):
+            attach_guest(cluster, "second", INTERFACE)
+            assert not guest.captures_reply(flow)
 
 
 def start_wrapped_region(create_cluster, directory, agent_script):
@@ -845,7 +764,7 @@ def start_region_without_bpf(create_cluster, tmp_path):
 
 def test_resumed_agent_without_bpf_delivers_no_queued_reply_to_the_next_process(create_cluster, tmp_path):
     cluster = start_region_without_bpf(create_cluster, tmp_path)
-    declare_persistent_tap(cluster)
+    declare_persistent_tap(cluster, guest_id="web")
 
     # The agent's threads race after each pause. The last one overflows its queue of link notifications.
     for notification_count in 0, 0, 0, 500:
@@ -862,11 +781,12 @@ def test_resumed_agent_without_bpf_delivers_no_queued_reply_to_the_next_process(
 def test_agent_without_bpf_trusts_no_tap_before_it_has_listed_the_links(create_cluster, tmp_path):
     cluster = start_region_without_bpf(create_cluster, tmp_path)
     run_ip_commands(cluster, "host-0", f"tuntap add {INTERFACE} mode tap", f"link set {INTERFACE} up")
+    attach_guest(cluster, "web", INTERFACE)
 
     # The thread that lists the links makes this call first.
     with open_tap(cluster) as tap, trace_agent(cluster, "-o", "/dev/null", "--trace=epoll_create1",
                                                "--inject=epoll_create1:delay_enter=1500ms"):
-        declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
+        declare_vm(cluster, "web", "10.0.0.5", INTERFACE, guest_id="web")
         flow = TapFlow(cluster, tap)
         cluster.run_cli("dev", "pause", "host-0")
         with reopen_tap(cluster, tap) as second_tap:
@@ -879,7 +799,7 @@ def test_agent_without_bpf_trusts_no_tap_before_it_has_listed_the_links(create_c
 def test_tap_whose_close_the_kernel_cannot_notice_has_no_fast_path(cluster):
     cluster.run_in("host-0", "sysctl", "net.ipv4.conf.default.arp_evict_nocarrier=0")
     cluster.has_fast_path = False
-    declare_persistent_tap(cluster)
+    declare_persistent_tap(cluster, guest_id="web")
     with open_tap(cluster) as tap:
         flow = TapFlow(cluster, tap)
         cluster.run_cli("dev", "kill", "host-0")
@@ -937,17 +857,29 @@ def test_guest_that_sends_nothing_is_pinned_before_a_reboot(cluster, create_gues
     assert_is_refused(other_guest)
 
 
-@mark_known_bug("W16", "a clone under a vnetN name sends the same frames as the VM's guest after a restart")
 @on_one_path
-def test_clone_with_the_pinned_mac_address_is_refused(cluster, create_guest):
-    declare_pinned_vm(cluster)
+def test_clone_under_a_reused_name_is_refused_until_it_is_labeled(cluster, create_guest):
+    declare_pinned_vm(cluster, guest_id="web")
     wait_for_guest(cluster, "web")
 
     flow = replace_vnet0(cluster, create_guest, get_link(cluster, "web", "eth0")["address"]).create_flow()
 
-    wait_until(lambda: flow.passes_request() or "belongs to another guest" in cluster.run_cli(
-        "diagnose", "vm", "web", check=False).stdout)
-    assert_fixed(flow.public_endpoint is None, f"the clone left through {flow.public_endpoint}")
+    wait_for_diagnosis(cluster, "blocknat attach --guest-id web")
+    assert not any(flow.passes_request() for _ in range(3)), f"the clone left through {flow.public_endpoint}"
+    attach_guest(cluster, "web", "vnet0")
+    wait_until(flow.passes_both)
+
+
+@on_one_path
+def test_clone_of_a_pinned_guest_gets_no_reply_of_its_predecessor(cluster, create_guest):
+    declare_pinned_vm(cluster)
+    wait_for_guest(cluster, "web")
+    flow = UdpFlow.open(cluster, "web")
+
+    clone = replace_vnet0(cluster, create_guest, get_link(cluster, "web", "eth0")["address"])
+
+    clone.open_flow()
+    assert not clone.captures_reply(flow)
 
 
 def wait_for_dropped_request(flow, cluster):
@@ -972,7 +904,6 @@ def test_host_without_a_controller_accepts_no_successor_of_a_silent_guest(cluste
     wait_for_dropped_request(create_guest(INTERFACE, SECOND_MAC_ADDRESS).create_flow(), cluster)
 
 
-@mark_known_bug("W16", "an answer from before a partition confirms a silent guest's successor for 3 s", is_race=True)
 @on_one_path
 def test_host_that_has_just_lost_its_controller_accepts_no_successor_of_a_silent_guest(cluster, create_guest):
     create_guest(INTERFACE, FIRST_MAC_ADDRESS)
@@ -982,7 +913,7 @@ def test_host_that_has_just_lost_its_controller_accepts_no_successor_of_a_silent
     run_ip_commands(cluster, "host-0", f"link delete {INTERFACE}")
     flow = create_guest(INTERFACE, SECOND_MAC_ADDRESS).create_flow()
 
-    assert_fixed(not any(flow.passes_request() for _ in range(10)), "the successor left through the VM's gateway")
+    wait_for_dropped_request(flow, cluster)
 
 
 @on_one_path

@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import json
 import select
 import shutil
 import socket
@@ -14,6 +13,7 @@ from attachments import (FAST_PATH_MODES, LIBVIRT_HOOK, PUBLIC_ADDRESSES, UdpFlo
                          get_link, run_ip_commands, start_region)
 from dev_cluster import wait_until
 from network_namespace import NetworkNamespace
+from repository import BINARY_DIRECTORY
 
 MAC_ADDRESS = "52:54:00:00:00:0a"
 VIRSH_MOCK = """#!/bin/sh
@@ -329,33 +329,45 @@ def test_hot_plugged_nic_is_declared_in_spite_of_invalid_guests(start_hypervisor
     wait_until(lambda: get_hosts(cluster) == {})
 
 
-def test_declarations_of_the_previous_hook_keep_their_flows_and_give_no_guest_another_gateway(
-        start_hypervisors, create_guest):
+def test_hook_adds_a_guest_id_once_the_region_accepts_it_and_keeps_the_flows(start_hypervisors, create_guest):
+    cluster, hypervisor, _ = start_hypervisors()
+    cli_mock = hypervisor.directory / "blocknat"
+    cli_mock.write_text(f"""#!/bin/sh
+        input=$(cat)
+        case "$input" in *guest_id*) echo "error: guest_id needs the feature guest_ids" >&2; exit 1;; esac
+        echo "$input" | {BINARY_DIRECTORY}/blocknat "$@" """)
+    cli_mock.chmod(0o755)
+    guest = create_guest("web", "shop")
+    hypervisor.start_guest(guest, "vnet0")
+    flow = guest.assert_uses_own_gateway(cluster)
+    assert "guest_id" not in cluster.get_json("get", "vm", "web")
+
+    hypervisor.stop_watcher()
+    cli_mock.unlink()
+    hypervisor.run_hook(guest, "reconnect")
+
+    vm = wait_until(lambda: "guest_id" in (vm := cluster.get_json("get", "vm", "web")) and vm)
+    declare_vm(cluster, "later", "10.0.0.7", "port7")  # This waits for a pass.
+    assert f"blocknat-guest.{vm['guest_id']}" in get_link(cluster, "host-0", "vnet0")["altnames"]
+    wait_until(flow.passes_reply)
+
+
+def test_vm_with_a_reused_name_gives_no_domain_its_gateway(start_hypervisors, create_guest):
     cluster, hypervisor, _ = start_hypervisors()
     shop, lab = create_guest("web", "shop"), create_guest("db", "lab")
     hypervisor.plug_nic(shop, "vnet0")
-    hypervisor.set_state(shop, "running (booted)")
-    vm = {"name": "web", "gateway": "shop", "host": "host-0", "address": "10.0.0.5", "interface": "vnet0"}
-    cluster.run_cli("apply", "--wait", "-f", "-", input=json.dumps({"vms": [vm]}))
-    flow = shop.assert_uses_own_gateway(cluster)
+    declare_vm(cluster, "web", "10.0.0.5", "vnet0")
+    shop.assert_uses_own_gateway(cluster)
 
-    hypervisor.run_hook(shop, "reconnect")
-    hypervisor.wait_for_scan()
-    assert "altnames" not in get_link(cluster, "host-0", "vnet0")
-    wait_until(flow.passes_reply)
-
-    hypervisor.stop_watcher()
-    shutil.rmtree(hypervisor.directory / "domains" / shop.uuid)
     shop.namespace.run_script(f"ip link set vnet0 netns {lab.namespace.path}")
     lab.configure_nic("vnet0")
     hypervisor.set_state(lab, "running (booted)")
     hypervisor.run_hook(lab, "started")
+
     # The device and the MAC address are unchanged, so only the hook's label tells the guests apart.
     wait_until(lambda: "declares under another name" in cluster.run_cli("diagnose", "vm", "web", check=False).stdout,
                description="the detachment of vm web")
     lab.assert_uses_own_gateway(cluster)
-    hypervisor.run_hook(shop, "release")
-    wait_until(lambda: get_hosts(cluster) == {"db": "host-0"})
 
 
 def test_restart_of_a_guest_does_not_lift_its_suspension(start_hypervisors, create_guest):
