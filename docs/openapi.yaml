@@ -337,6 +337,16 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/BorderNames'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/confirm-down/unlisted:
+    post:
+      operationId: confirmUnlistedBordersDown
+      summary: After a restore, state that every border that the FenceBlocked alert does not name is powered off
+      description: Fails unless a restore or a forced cold start waits for the borders' previous states.
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/BorderNames'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/addresses/{address}/drain:
     parameters: [{name: address, in: path, required: true, schema: {type: string}}]
     post:
@@ -863,7 +873,11 @@ components:
     ColdStart:
       type: object
       required: [started]
-      properties: {started: {const: true}}
+      properties:
+        started: {const: true}
+        history_known:
+          type: boolean
+          description: False if no quorum had the replaced state. UDP and ICMP then get a probation of at least 10 minutes.
     Name: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
     Address: {type: string, format: ipv4}
     Duration: {type: string, description: 'Numbers with the units d, h, m, s or ms.', examples: [30s, 1m30s]}

@@ -9,13 +9,20 @@ namespace {
 /// Covers the latency of the links between a VM and the server.
 constexpr Duration kLatencyMargin = 20ms;
 
-/// Returns the earliest time at which another VM may use the tuple of `request` (S10).
-Duration get_reuse_time(const TaggedPacket& request) {
-  const Duration idle_timeout = request.protocol == IpProtocol::Tcp ? 0s : kDatagramTimeout;
-  return request.send_time_ms * 1ms + idle_timeout + kReuseDelay - kLatencyMargin;
+}  // namespace
+
+void Internet::set_datagram_timeout(Duration timeout) {
+  datagram_timeouts_[get_world().scheduler.get_time()] = timeout;
 }
 
-}  // namespace
+Duration Internet::get_reuse_time(const TaggedPacket& request) const {
+  const Duration send_time = request.send_time_ms * 1ms;
+  const auto next = datagram_timeouts_.upper_bound(send_time);
+  const Duration timeout =
+      next == datagram_timeouts_.begin() ? kDatagramTimeout : std::prev(next)->second;
+  return send_time + (request.protocol == IpProtocol::Tcp ? 0s : timeout) + kReuseDelay -
+         kLatencyMargin;
+}
 
 void Internet::receive_packet(std::span<const std::uint8_t> bytes) {
   if (border::is_looped_probe(bytes)) {

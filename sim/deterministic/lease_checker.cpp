@@ -69,12 +69,17 @@ void LeaseChecker::check_outbound_packet(std::span<const std::uint8_t> bytes) {
 }
 
 void LeaseChecker::accept_loss_after(std::uint64_t sequence) {
-  const auto first_lost = revealed_revisions_.upper_bound(sequence);
+  const auto first_lost = revealed_revisions_.upper_bound({restore_epochs_.size(), sequence});
   if (first_lost != revealed_revisions_.end()) {
     world_.count_event("forced cold starts whose controllers lack a revealed commit");
   }
   losable_revisions_ = {first_lost, revealed_revisions_.end()};
   revealed_revisions_.erase(first_lost, revealed_revisions_.end());
+}
+
+void LeaseChecker::accept_restore(std::uint64_t epoch, const store::LogHead& head) {
+  restore_epochs_.insert(epoch);
+  restored_hashes_.insert(head.hash);
 }
 
 void LeaseChecker::record_proposal(std::string_view encoded_entry) {
@@ -136,7 +141,14 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
 
 bool LeaseChecker::record_revision(const ClusterState& state) {
   const Revision& revision = state.get_revision();
-  const auto [known, is_new] = revealed_revisions_.emplace(revision.sequence, revision);
+  check_probations(state);
+  if (restored_hashes_.contains(revision.hash)) {
+    return false;
+  }
+  const HistoryPosition position{
+      std::distance(restore_epochs_.begin(), restore_epochs_.upper_bound(revision.epoch)),
+      revision.sequence};
+  const auto [known, is_new] = revealed_revisions_.emplace(position, revision);
   if (known->second != revision) {
     world_.report_violation("lost_commit: revision {} replaces the revealed revision {}",
                             to_string(revision), to_string(known->second));
@@ -144,8 +156,21 @@ bool LeaseChecker::record_revision(const ClusterState& state) {
   if (state.get_history_loss()) {
     world_.report_violation("history_loss_alert: {}", *state.get_history_loss());
   }
-  const auto losable = losable_revisions_.find(revision.sequence);
+  const auto losable = losable_revisions_.find(position);
   return is_new && (losable == losable_revisions_.end() || losable->second != revision);
+}
+
+void LeaseChecker::check_probations(const ClusterState& state) {
+  Duration total{};
+  state.get_leases().get_probations().visit_durations(
+      [&](Ipv4Address /*address*/, Duration duration) { total += duration; });
+  const Duration known_total =
+      probation_durations_.emplace(state.get_revision().hash, total).first->second;
+  if (known_total != total) {
+    world_.report_violation("diverged_state: revision {} has probations of both {} and {}",
+                            to_string(state.get_revision()), format_duration(known_total),
+                            format_duration(total));
+  }
 }
 
 void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases) {

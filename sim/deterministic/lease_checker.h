@@ -5,6 +5,7 @@
 
 #include "controller/interface/control_plane.h"
 #include "sim/deterministic/node.h"
+#include "store/log_store.h"
 
 namespace blocknat::deterministic {
 
@@ -21,6 +22,8 @@ class LeaseChecker final : public controller::StateObserver {
   void check_outbound_packet(std::span<const std::uint8_t> bytes);
   /// An operator's override may lose the commits after `sequence`. It revokes every block (S4).
   void accept_loss_after(std::uint64_t sequence);
+  /// A log that ends at `head` is installed in `epoch`, and begins another history.
+  void accept_restore(std::uint64_t epoch, const store::LogHead& head);
   /// Records the fences in an entry that a leader has just decided to append.
   void record_proposal(std::string_view encoded_entry);
   /// Returns whether a fault of its holder explains the fence of `lease_id`. Any time may pass
@@ -32,6 +35,9 @@ class LeaseChecker final : public controller::StateObserver {
  private:
   using HostBlockKey = std::pair<std::string, BlockKey>;
 
+  /// The number of preceding restores, and a sequence.
+  using HistoryPosition = std::pair<std::size_t, std::uint64_t>;
+
   struct LeaseOrigin {
     HostBlockKey block;
     std::uint64_t sequence = 0;
@@ -42,12 +48,18 @@ class LeaseChecker final : public controller::StateObserver {
                              const ClusterState& state) override;
   /// Returns whether the revision of `state` is revealed for the first time.
   bool record_revision(const ClusterState& state);
+  /// Every controller has the same probations at one revision.
+  void check_probations(const ClusterState& state);
   void record_grant(const BlockChange& change, const LeaseMap& leases);
 
   World& world_;
-  std::map<std::uint64_t, Revision> revealed_revisions_;
+  std::set<std::uint64_t> restore_epochs_;
+  std::set<std::uint64_t> restored_hashes_;
+  std::map<HistoryPosition, Revision> revealed_revisions_;
+  /// By the revision's hash: the sum over all addresses.
+  std::map<std::uint64_t, Duration> probation_durations_;
   /// Revealed revisions that an override may lose, or may recover from the borders.
-  std::map<std::uint64_t, Revision> losable_revisions_;
+  std::map<HistoryPosition, Revision> losable_revisions_;
   std::map<LeaseId, HostId> lease_holders_;
   std::map<BlockKey, BlockChange> last_grants_;
   /// By host name, in log order.

@@ -1,5 +1,6 @@
 #include "sim/deterministic/outages.h"
 
+#include "sim/deterministic/scenario_steps.h"
 #include "sim/deterministic/stepping.h"
 
 namespace blocknat::deterministic {
@@ -9,37 +10,8 @@ namespace {
 constexpr Duration kMaxReplyLoss = 2s;
 constexpr Duration kGrantTimeout = 10s;
 
-using Nodes = std::vector<Node*>;
-
-/// Returns the time that one pass of the fence rounds may wait for the borders' and hosts' permits.
-Duration get_barrier_duration(const World& world) {
-  return get_permit_wait(world.permit_duration) + tunnel::EgressPermit::kMaxLifetime;
-}
-
-/// Returns `count` different elements of `nodes`.
-Nodes draw_nodes(World& world, auto& nodes, std::size_t count) {
-  const std::size_t first_index = world.random.draw_below(nodes.size());
-  Nodes drawn_nodes;
-  while (drawn_nodes.size() < count) {
-    drawn_nodes.push_back(&nodes[(first_index + drawn_nodes.size()) % nodes.size()]);
-  }
-  return drawn_nodes;
-}
-
-void kill_nodes(World& world, const Nodes& nodes) {
-  for (Node* node : nodes) {
-    node->kill(world.random.draw_bool(0.5));
-  }
-}
-
 void kill_controllers(World& world) {
   kill_nodes(world, draw_nodes(world, world.controllers, world.controllers.size()));
-}
-
-/// Cuts both directions between `first` and `second` if `change` is 1, and restores them if -1.
-void change_partition(World& world, const Node& first, const Node& second, int change) {
-  world.network.change_partition(first, second, change);
-  world.network.change_partition(second, first, change);
 }
 
 void isolate_nodes(World& world, const Nodes& nodes, int change) {
@@ -70,33 +42,6 @@ Status check_forwarding(const World& world) {
     }
   }
   return {};
-}
-
-Status check_witnesses(World& world) {
-  BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
-  const proto::WitnessMarker& marker = state->get_witness_marker();
-  if (!marker.settled() || marker.reduced_durability() ||
-      marker.witnesses_size() != std::ssize(world.hosts) ||
-      !state->get_border_membership().settled() ||
-      state->get_border_membership().members_size() != std::ssize(world.borders)) {
-    return make_error("not every host is a witness, or not every border a member");
-  }
-  return {};
-}
-
-void require_witnesses(World& world) {
-  run_until(world, "no_witnesses", 3 * get_barrier_duration(world) + 10s,
-            [&] { return check_witnesses(world); });
-  // A border that the fence command has powered off starts again within this time.
-  run_for(world, 2500ms);
-}
-
-Status check_membership(World& world, std::size_t member_count) {
-  BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
-  const proto::BorderMembership& membership = state->get_border_membership();
-  return membership.settled() && std::cmp_equal(membership.members_size(), member_count)
-             ? Status()
-             : make_error("the membership has not settled with {} borders", member_count);
 }
 
 void require_commit(World& world) {

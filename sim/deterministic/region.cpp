@@ -75,6 +75,14 @@ void Region::change_floor() {
   record_change();
 }
 
+void Region::set_datagram_timeout(Duration timeout) {
+  for (proto::Gateway& gateway : *manifest_.mutable_gateways()) {
+    gateway.set_udp_timeout_ms(to_milliseconds(timeout));
+    gateway.set_icmp_timeout_ms(to_milliseconds(timeout));
+  }
+  record_change();
+}
+
 void Region::declare_borders(const std::vector<Node*>& absent_borders) {
   manifest_.clear_borders();
   for (const Node& border : world_.borders) {

@@ -22,6 +22,8 @@ class Region {
   void exchange_addresses();
   /// Draws a new floor for a random gateway.
   void change_floor();
+  /// Sets the UDP and ICMP timeouts of every gateway.
+  void set_datagram_timeout(Duration timeout);
   /// Declares every border except `absent_borders`.
   void declare_borders(const std::vector<Node*>& absent_borders);
 

@@ -2,6 +2,7 @@
 
 #include "sim/deterministic/fault_injector.h"
 #include "sim/deterministic/outages.h"
+#include "sim/deterministic/restores.h"
 #include "sim/deterministic/stepping.h"
 
 namespace blocknat::deterministic {
@@ -114,6 +115,7 @@ void force_cold_start(World& world) {
   }
   ControllerNode& node = world.draw_element(world.controllers);
   node.get_member().get_recovery().request_override(kStartUnixMilliseconds, node.get_time());
+  confirm_unlisted_borders(world);
 }
 
 Status check_convergence(World& world) {
@@ -224,6 +226,9 @@ RunResult run_simulation(std::uint64_t seed, bool prints_trace) {
     require_recovery(world);
   } else if (world.result.violation.empty() && world.random.draw_bool(0.1)) {
     replace_vms_in_full_pool(world);
+    require_recovery(world);
+  } else if (world.result.violation.empty() && world.random.draw_bool(0.3)) {
+    restore_backup(world);
     require_recovery(world);
   }
   world.result.event_counts["store epochs"] = world.raft_groups.size();

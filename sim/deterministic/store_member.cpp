@@ -3,6 +3,19 @@
 #include "sim/deterministic/world.h"
 
 namespace blocknat::deterministic {
+namespace {
+
+void replace_entries(const store::RestoredLog& source, MemberLog& log) {
+  const store::SeedContents& contents = source.contents;
+  // Of the entries that a checkpoint covers, only the head and the border names are read.
+  log.entries.assign(contents.head.sequence,
+                     std::make_shared<const store::AppendRequest>(store::AppendRequest{
+                         .new_head = contents.head, .border_names = contents.border_names}));
+  log.checkpoint =
+      std::make_shared<const store::Checkpoint>(contents.head.sequence, source.checkpoint);
+}
+
+}  // namespace
 
 StoreMember::StoreMember(World& world, ControllerNode& node, StoreDisk& disk)
     : world_(world),
@@ -42,6 +55,43 @@ bool StoreMember::save_promise(std::uint64_t epoch) {
 void StoreMember::stop_member() {
   ++stop_count_;
   leave_group();
+  if (restored_log_) {
+    restore_epoch_ = recovery_.get_promised_epoch();
+  } else {
+    finish_stopping();
+  }
+}
+
+void StoreMember::restore_log(store::RestoredLog log) {
+  if (restored_log_ || !recovery_.reaches_majority()) {
+    node_.get_core().cancel_override();
+    return;
+  }
+  restored_log_ = std::move(log);
+  recovery_.request_override(kStartUnixMilliseconds, node_.get_time(),
+                             restored_log_->contents.head.epoch);
+  publish_status();
+}
+
+void StoreMember::continue_restore() {
+  if (!restored_log_) {
+    return;
+  }
+  if (!recovery_.requests_override() || recovery_.get_promised_epoch() != restore_epoch_) {
+    recovery_.cancel_override();
+    node_.get_core().cancel_override();
+  } else if (recovery_.has_majority_promise()) {
+    disk_.log = {.epoch = restore_epoch_, .forced_epoch = restore_epoch_};
+    replace_entries(*restored_log_, *disk_.log);
+    world_.lease_checker.accept_restore(restore_epoch_, restored_log_->contents.head);
+  } else {
+    return;
+  }
+  restored_log_.reset();
+  finish_stopping();
+}
+
+void StoreMember::finish_stopping() {
   schedule_step([this] {
     recovery_.handle_member_stopped(
         disk_.log ? std::optional(disk_.log->get_position()) : std::nullopt, node_.get_time());
@@ -70,13 +120,7 @@ void StoreMember::extend_seed(std::vector<store::AppendRequest> appends) {
 
 void StoreMember::replace_seed(std::shared_ptr<const store::RestoredLog> log) {
   world_.count_event("states recovered from a border");
-  const store::SeedContents& contents = log->contents;
-  // Of the entries that a checkpoint covers, only the head and the border names are read.
-  seed_log_.entries.assign(contents.head.sequence,
-                           std::make_shared<const store::AppendRequest>(store::AppendRequest{
-                               .new_head = contents.head, .border_names = contents.border_names}));
-  seed_log_.checkpoint =
-      std::make_shared<const store::Checkpoint>(contents.head.sequence, log->checkpoint);
+  replace_entries(*log, seed_log_);
   extend_seed({});
 }
 
@@ -160,6 +204,7 @@ void StoreMember::poll_member() {
 }
 
 void StoreMember::publish_status() {
+  continue_restore();
   const store::StoreStatus status = recovery_.get_store_status(local_head_, false);
   if (status.wait_reason != status_.wait_reason && !status.wait_reason.empty()) {
     world_.trace("{}: {}", node_.get_name(), status.wait_reason);

@@ -20,6 +20,8 @@ class StoreMember final : store::RecoveryActions {
 
   /// Copies the group's log to this member, if it has a quorum.
   void catch_up();
+  /// Like StoreService::force_cold_start with a log, but reports no outcome.
+  void restore_log(store::RestoredLog log);
   const std::optional<MemberLog>& get_log() const { return disk_.log; }
   store::RecoveryCore& get_recovery() { return recovery_; }
   bool is_voting() const { return group_ != nullptr; }
@@ -35,6 +37,9 @@ class StoreMember final : store::RecoveryActions {
   bool adopt_seed() override;
   void start_join(std::uint64_t epoch, const std::string& sponsor_name) override;
 
+  /// Installs the restored log once a majority has promised its epoch, or abandons it.
+  void continue_restore();
+  void finish_stopping();
   /// Runs `step` after a random delay, unless stop_member is called first.
   void schedule_step(Action step);
   /// Returns the sponsor's group, or reports a failure and returns null if it has no quorum.
@@ -52,6 +57,9 @@ class StoreMember final : store::RecoveryActions {
   RaftGroup* group_ = nullptr;
   MemberLog seed_log_;
   bool is_seed_forced_ = false;
+  /// Set while a restore waits for the promises of `restore_epoch_`.
+  std::optional<store::RestoredLog> restored_log_;
+  std::uint64_t restore_epoch_ = 0;
   std::uint64_t stop_count_ = 0;
   store::LogHead local_head_;
   store::StoreStatus status_;

@@ -5,8 +5,6 @@ namespace blocknat::api {
 
 /// Marks a response that another controller may improve on. The value is the reason.
 inline constexpr const char* kStaleHeader = "blocknat-stale";
-/// On a 503: this controller can answer soon, and the client should not try another.
-inline constexpr const char* kRetryAfterHeader = "retry-after";
 /// The same for every attempt of one write, and new for each write.
 inline constexpr const char* kRequestIdHeader = "blocknat-request-id";
 /// Repeats a list's `next_page_token`, so that a client can continue before it has parsed the body.

@@ -6,7 +6,6 @@
 #include "state/member_addresses.h"
 #include "state/membership_digest.h"
 #include "state/resources/underlay.h"
-#include "state/restored_probations.h"
 
 namespace blocknat::border {
 namespace {
@@ -450,10 +449,8 @@ void BorderCore::send_report(MonotonicTime current_time) {
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());
   *report.mutable_durable_revision() = to_proto(get_durable_revision());
   *report.mutable_agent_revision() = to_proto(agent_revision_);
-  // Any controller may take a restore, also one that lacks the state while another still has it.
-  if (!has_controller(current_time) || controllers_.has_outdated_controller(current_time)) {
-    *report.mutable_border_membership() = get_state().get_border_membership();
-    *report.mutable_probation_durations() = collect_probation_durations(get_state().get_leases());
+  if (const proto::StateSummary* replaced_state = replica_.find_replaced_state()) {
+    *report.mutable_replaced_state() = *replaced_state;
   }
   report.set_underlay_address(config_.underlay_address.get_value());
   report.set_has_full_state(get_state().has_full_scope());

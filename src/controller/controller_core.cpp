@@ -25,7 +25,6 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
       agent_publisher_(log_.get_revealed_state(), output),
       queries_(agent_publisher_, peers_),
       election_(options_, peers_, loader_, current_time),
-      start_time_(current_time),
       current_time_(current_time),
       tick_time_(current_time) {
   log_.add_observer(agent_publisher_);
@@ -110,7 +109,7 @@ void ControllerCore::update_leadership() {
   } else if (election_.should_take_over(store_status_, current_time_)) {
     leader_ = std::make_unique<Leader>(
         Leader::Dependencies{options_, ClusterView{log_, peers_, borders_, hosts_}, loader_,
-                             history_, log_, store_, output_, random_});
+                             history_, override_, log_, store_, output_, random_});
     for (HostRequestQueue& queue = forwarder_.get_queue(); !queue.is_empty();) {
       leader_->add_host_request(queue.take_request(), current_time_);
     }

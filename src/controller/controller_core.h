@@ -6,6 +6,7 @@
 
 #include "base/wall_time.h"
 #include "controller/command_tracker.h"
+#include "controller/fencing/override_planner.h"
 #include "controller/interface/control_plane.h"
 #include "controller/interface/controller_options.h"
 #include "controller/interface/controller_output.h"
@@ -83,6 +84,8 @@ class ControllerCore : public ControlPlane {
   void confirm_borders_down(std::vector<std::string> borders, CommandCallback callback,
                             AbandonmentCheck is_abandoned) override;
   void await_current_state(ReadCallback callback) override;
+  bool prepare_override(bool is_current, ClusterState* backup) override;
+  void cancel_override() override { override_.cancel_override(); }
   void query_agent(HostId host_id, std::string request, QueryCallback callback) override;
   void add_state_observer(StateObserver& observer) override { log_.add_observer(observer); }
   void set_statistics_observer(StatisticsObserver observer) override {
@@ -139,12 +142,12 @@ class ControllerCore : public ControlPlane {
   AgentPublisher agent_publisher_;
   CommandTracker commands_;
   ReadBarrier reads_{log_, peers_};
+  OverridePlanner override_{log_, peers_, history_};
   RequestForwarder forwarder_;
   QueryRelay queries_;
   LeaderElection election_;
   std::unique_ptr<Leader> leader_;
 
-  MonotonicTime start_time_;
   MonotonicTime current_time_;
   MonotonicTime tick_time_;
   /// When the process last started or resumed.

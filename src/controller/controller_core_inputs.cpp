@@ -320,6 +320,13 @@ void ControllerCore::await_current_state(ReadCallback callback) {
   output_.handle_deadline_change();
 }
 
+bool ControllerCore::prepare_override(bool is_current, ClusterState* backup) {
+  peers_.request_broadcast();
+  has_new_input_ = true;
+  output_.handle_deadline_change();
+  return override_.prepare_override(is_current, backup, random_, current_time_);
+}
+
 void ControllerCore::query_agent(HostId host_id, std::string request, QueryCallback callback) {
   proto::RelayedQuery query;
   query.set_host_id(host_id.get_value());

@@ -31,7 +31,6 @@ ControllerStatistics ControllerCore::get_statistics() const {
 ClusterStatus ControllerCore::get_cluster_status() const {
   ClusterStatus status{.name = options_.name,
                        .is_ready = is_ready_,
-                       .uptime = current_time_ - start_time_,
                        .committed_revision = log_.get_committed_revision(),
                        .revealed_revision = log_.get_revealed_revision(),
                        .alerts = get_alerts(),
@@ -91,9 +90,7 @@ std::vector<BorderStatus> ControllerCore::get_border_statuses() const {
                         .lease_digest = border.report.lease_digest(),
                         .promised_epoch = border.report.promised_epoch(),
                         .lag = get_border_lag(log_, border, current_time_),
-                        .health = border.report.health(),
-                        .membership = border.report.border_membership(),
-                        .probation_durations = border.report.probation_durations()});
+                        .health = border.report.health()});
   }
   return statuses;
 }
@@ -144,6 +141,7 @@ proto::PeerStatus ControllerCore::make_peer_status() const {
       status.add_heard_borders(name);
     }
   }
+  override_.fill_status(status, current_time_);
   if (const HistoryLossEvidence* evidence = history_.find_evidence()) {
     status.mutable_history_loss()->set_evidence(evidence->description);
     status.set_history_loss_epoch(evidence->epoch);

@@ -90,6 +90,9 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
       return apply_transitions(record.quarantine(), BlockState::Quarantined, changes);
     case proto::LogRecord::kBorderMembership:
       border_membership_ = record.border_membership();
+      if (record.has_inheritance()) {
+        apply_inheritance(record.inheritance());
+      }
       output.borders_changed = true;
       return {};
     case proto::LogRecord::kWitnessMarker:
@@ -139,9 +142,10 @@ bool ClusterState::can_reassign_address(const AddressBlocks& blocks, bool is_rem
 
 Duration ClusterState::get_quarantine_duration(BlockKey key) const {
   const AddressBlocks& blocks = *leases_.find_address(key.address);
-  // Without a holder, the flows may be those of a lost history or of another gateway.
-  const bool ends_early = has_feature(get_enabled_features(), Feature::EarlyReclaim) &&
-                          leases_.find_block(key)->host_id.is_valid();
+  // The probation protects the flows that a RevokeAll has ended, but not those of another gateway.
+  const bool ends_early =
+      has_feature(get_enabled_features(), Feature::EarlyReclaim) &&
+      (leases_.find_block(key)->host_id.is_valid() || !blocks.has_moved_quarantine);
   return ends_early ? blocks.reuse_delay : blocks.quarantine;
 }
 
@@ -292,7 +296,7 @@ Status ClusterState::apply_transitions(const proto::BlockList& blocks, BlockStat
 }
 
 void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateChanges& changes) {
-  leases_.revoke_all_blocks();
+  leases_.revoke_all_blocks(revoke_all.is_history_known());
   incarnations_.clear();
   history_loss_.reset();
   witness_marker_.set_keeps_addresses_bound(are_addresses_bound(witness_marker_));
@@ -306,6 +310,22 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   encoded_resources_.reset();
   revoke_all_epoch_ = revoke_all.epoch();
   changes.reloaded = true;
+}
+
+void ClusterState::apply_inheritance(const proto::Inheritance& inheritance) {
+  leases_.inherit_probations(inheritance.probations());
+  if (inheritance.are_addresses_bound()) {
+    witness_marker_.set_keeps_addresses_bound(true);
+  }
+  // An inherited member that is not declared has a UID from the replaced history.
+  for (const auto* members :
+       {&border_membership_.members(), &border_membership_.previous_members()}) {
+    for (const proto::Border& member : *members) {
+      const std::uint32_t last_uid = resources_.get_last_uids().border;
+      resources_.skip_uids(std::max(last_uid, member.uid()) - last_uid, 0);
+    }
+  }
+  encoded_resources_.reset();
 }
 
 Status ClusterState::change_block_state(BlockKey key, BlockState state, StateChanges* changes,

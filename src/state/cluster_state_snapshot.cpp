@@ -74,6 +74,8 @@ std::string ClusterState::encode_snapshot(StateScope scope, bool includes_releas
     snapshot.mutable_history_loss()->set_evidence(*history_loss_);
   }
   snapshot.set_revoke_all_epoch(revoke_all_epoch_);
+  snapshot.set_is_history_known(revoke_all_epoch_ != 0 &&
+                                !leases_.do_new_addresses_need_probation());
   if (is_full) {
     snapshot.mutable_recent_request_ids()->Add(recent_request_ids_.begin(),
                                                recent_request_ids_.end());

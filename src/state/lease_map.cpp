@@ -215,13 +215,15 @@ void LeaseMap::set_block_state(const BlockPosition& position, BlockState state) 
   }
 }
 
-void LeaseMap::revoke_all_blocks() {
+void LeaseMap::revoke_all_blocks(bool is_history_known) {
   AddressMap addresses = std::move(addresses_);
   ProbationSet probations = std::move(probations_);
   *this = LeaseMap();
   probations_ = std::move(probations);
-  // The lost history may have had flows on any address.
-  probations_.include_new_addresses(Duration::zero());
+  if (!is_history_known) {
+    // The lost history may have had flows on any address.
+    probations_.include_new_addresses(Duration::zero());
+  }
   addresses_ = std::move(addresses);
   for (auto& [address, blocks] : addresses_) {
     blocks.free_count = 0;
@@ -232,6 +234,28 @@ void LeaseMap::revoke_all_blocks() {
       blocks.blocks.occupy_block(index, {.state = BlockState::Fencing});
       add_to_totals({blocks, index});
     }
+  }
+}
+
+void LeaseMap::inherit_probations(const proto::ProbationDurations& durations) {
+  // A snapshot stores a duration in 32 bits.
+  const auto to_duration = [](std::uint64_t duration_ms) {
+    return static_cast<std::uint32_t>(std::min<std::uint64_t>(duration_ms, UINT32_MAX)) * 1ms;
+  };
+  for (const proto::ProbationGroup& group : durations.groups()) {
+    for (const std::uint32_t value : group.addresses()) {
+      const Ipv4Address address(value);
+      const bool was_known = probations_.contains_address(address);
+      probations_.insert_address(address, to_duration(group.duration_ms()));
+      if (const auto entry = addresses_.find(address); entry != addresses_.end()) {
+        entry->second.probation_count = entry->second.free_count;
+      } else if (!was_known) {
+        probations_.handle_address_removed(address);
+      }
+    }
+  }
+  if (durations.has_new_address_duration_ms()) {
+    probations_.include_new_addresses(to_duration(durations.new_address_duration_ms()));
   }
 }
 

@@ -152,8 +152,11 @@ class LeaseMap {
   /// Fails unless the transition is one of leased -> fencing -> quarantined, or to free. A block
   /// that becomes free needs a `probation` of that length, or none.
   Status change_block_state(BlockKey key, BlockState state, std::optional<Duration> probation);
-  /// Makes every block fencing, with no holder. Addresses that are added later need probation.
-  void revoke_all_blocks();
+  /// Makes every block fencing, with no holder. Unless `is_history_known`, addresses that are added
+  /// later need probation.
+  void revoke_all_blocks(bool is_history_known);
+  /// Gives all ports of each address of `durations`, assigned or not, at least that probation.
+  void inherit_probations(const proto::ProbationDurations& durations);
 
  private:
   struct BlockPosition {

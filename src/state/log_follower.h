@@ -1,7 +1,9 @@
 #pragma once
 
+#include <optional>
 #include <string_view>
 
+#include "protocol/control.pb.h"
 #include "state/cluster_state.h"
 
 namespace blocknat {
@@ -22,8 +24,18 @@ class LogFollower {
   /// emptied, `changes.reloaded` is set, and the border must catch up again (S9).
   Result<bool> apply_entry(std::string_view encoded_entry, StateChanges& changes);
 
+  /// States whether the present state may count as StateSummary.is_confirmed. Initially it may not.
+  void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
+  /// Returns BorderReport.replaced_state, or null.
+  const proto::StateSummary* find_replaced_state() const;
+
  private:
+  /// Must precede each RevokeAll that reaches `state_`.
+  void save_replaced_state();
+
   ClusterState state_;
+  bool is_confirmed_ = false;
+  std::optional<proto::StateSummary> replaced_state_;
 };
 
 }  // namespace blocknat

@@ -34,7 +34,8 @@ Status ProbationSet::import_snapshot(const proto::Snapshot& snapshot) {
       entries_.size() - std::ranges::count_if(snapshot.addresses(), [&](const auto& assigned) {
         return contains_address(Ipv4Address(assigned.address()));
       });
-  if (snapshot.has_new_address_probation_ms() || snapshot.revoke_all_epoch() != 0) {
+  if (snapshot.has_new_address_probation_ms() ||
+      (snapshot.revoke_all_epoch() != 0 && !snapshot.is_history_known())) {
     include_new_addresses(snapshot.new_address_probation_ms() * 1ms);
   }
   return {};

@@ -24,6 +24,10 @@ inline constexpr std::uint64_t kEpochStride = 1'000'000;
 /// The epoch of the empty log with which a cluster is created. No member ever runs in it.
 inline constexpr std::uint64_t kBootstrapEpoch = 1;
 
+/// A restore or a forced cold start that has not seeded by then is withdrawn. Its client has
+/// stopped waiting.
+inline constexpr Duration kOverrideLifetime = 60s;
+
 /// Returns an epoch above `highest_known_epoch`.
 std::uint64_t draw_next_epoch(std::uint64_t highest_known_epoch, Random& random);
 

@@ -19,8 +19,6 @@ constexpr Duration kQuorumLossTimeout = 1500ms;
 constexpr Duration kBorderEntryTimeout = 2s;
 /// The same while a border can send its snapshot.
 constexpr Duration kBorderSnapshotTimeout = 30s;
-/// An override that has not seeded by then is withdrawn. Its client has stopped waiting.
-constexpr Duration kOverrideLifetime = 60s;
 /// A seed lets its peers try to join for at least this long.
 constexpr Duration kMinJoinDuration = 5s;
 /// How long it then offers no log, and the limit on that while another controller seeds.

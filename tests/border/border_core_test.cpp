@@ -68,26 +68,23 @@ TEST(BorderReportTest, CompletesAStateWithoutVmsFromAnOlderSnapshotAndSavesIt) {
   EXPECT_TRUE(Replica(tier.borders[0].disk).get_state().has_full_scope());
 }
 
-TEST(BorderReportTest, ReportsTheMembershipWhileNoControllerHasItsRevision) {
-  BorderTier tier(3);
-  EXPECT_FALSE(tier.borders[0].last_report.has_border_membership());
-  tier.is_controller_up = false;
-  tier.run_for(1s);
-  EXPECT_EQ(tier.borders[0].last_report.border_membership().members_size(), 3);
-  EXPECT_GT(tier.borders[0].last_report.probation_durations().groups_size(), 0);
-}
-
-TEST(BorderReportTest, ReportsTheMembershipWhileOneControllerHasNoLog) {
+TEST(BorderReportTest, ReportsTheReplacedStateUntilTheMembershipIsVerified) {
   BorderTier tier(3);
   const proto::BorderReport& report = tier.borders[0].last_report;
-  ASSERT_TRUE(tier.get_core(0).handle_update(proto::BorderUpdate(), tier.time));
+  EXPECT_FALSE(report.has_replaced_state());
+  tier.borders[1].disk.clear();
+  tier.restart_border(1);
+  tier.log.revoke_all_blocks();
   tier.run_for(1s);
-  ASSERT_TRUE(tier.get_core(0).has_controller(tier.time));
-  EXPECT_EQ(report.border_membership().members_size(), 3);
-  EXPECT_GT(report.probation_durations().groups_size(), 0);
 
-  tier.run_for(5s);
-  EXPECT_FALSE(report.has_border_membership());
+  EXPECT_EQ(report.replaced_state().membership().members_size(), 3);
+  EXPECT_GT(report.replaced_state().inheritance().probations().groups_size(), 0);
+  EXPECT_TRUE(report.replaced_state().is_confirmed());
+  EXPECT_FALSE(tier.borders[1].last_report.replaced_state().is_confirmed());
+
+  tier.log.set_members(3);
+  tier.run_for(1s);
+  EXPECT_FALSE(report.has_replaced_state());
 }
 
 TEST(BorderFragmentTest, BordersThatAreAllDrainedAgreeOnWhoReassembles) {

@@ -52,6 +52,16 @@ class TestLog {
     append_record(record);
   }
 
+  /// Begins the verification of the membership, which set_members ends.
+  void revoke_all_blocks() {
+    proto::LogRecord record;
+    record.mutable_revoke_all()->set_epoch(1);
+    append_record(record);
+    *record.mutable_border_membership() = get_state().get_border_membership();
+    record.mutable_border_membership()->mutable_verification();
+    append_record(record);
+  }
+
   /// Makes the first `border_count` borders the members, of which the first `drained_count` drain.
   void set_members(std::size_t border_count, std::size_t drained_count = 0) {
     proto::LogRecord record;

@@ -190,8 +190,11 @@ TEST_P(HistoryLossTest, StopsGrantsUntilForcedEpochRevokesEveryBlock) {
   EXPECT_FALSE(has_alert("HistoryLost"));
   EXPECT_EQ(agents[0].get_lease_count(), 0);
   restart_agent(1, /*proves_predecessor_dead=*/true);
-  EXPECT_FALSE(lease_blocks(1, 1, kQuarantine - 2s));
-  EXPECT_TRUE(lease_blocks(1, 1, 3s));
+  EXPECT_FALSE(lease_blocks(1, 1, kReuseDelay - 2s));
+  ASSERT_TRUE(lease_blocks(1, 1, 3s));
+  for (const auto& [lease_id, lease] : agents[1].view.get_leases()) {
+    EXPECT_EQ(lease.probation_ms() * 1ms, 10min);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(SameAndNewEpoch, HistoryLossTest, testing::Values(1, 2));

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/default_ports.h"
+#include "controller/log/hash_chain.h"
 #include "state/features.h"
 #include "state/resources/defaults.h"
 #include "state/resources/underlay.h"
@@ -263,6 +264,21 @@ CommandOutcome TestRegion::confirm_down(const std::vector<std::string>& names) {
   });
 }
 
+bool TestRegion::restore_backup(ClusterState backup, std::size_t controller_index) {
+  ControllerCore& controller = get_controller(controller_index);
+  std::optional<bool> is_history_known;
+  controller.await_current_state([&](bool is_current) {
+    is_history_known = controller.prepare_override(is_current, &backup);
+  });
+  run_until([&] { return is_history_known.has_value(); }, 2s);
+  run_for(2 * kStep);
+  const store::RestoredLog restored = encode_restored_log(backup);
+  log.entries.assign(restored.contents.head.sequence, {.new_head = restored.contents.head});
+  log.checkpoint = {restored.contents.head.sequence, restored.checkpoint};
+  log.epoch = log.forced_epoch = log.epoch + 100;
+  return is_history_known.value();
+}
+
 bool TestRegion::lease_blocks(std::size_t host_index, std::uint32_t block_count, Duration timeout) {
   TestAgent& agent = agents[host_index];
   agent.request_blocks(host_index < 2 ? 1 : 2, block_count);
@@ -358,6 +374,9 @@ void TestRegion::send_border_report(std::size_t index) {
   report.set_report_sequence(report.report_sequence() + 1);
   *report.mutable_node_version() = make_version(*this, border.name);
   *report.mutable_applied_revision() = to_proto(border.follower.get_revision());
+  const proto::StateSummary* replaced_state = border.follower.find_replaced_state();
+  *report.mutable_replaced_state() =
+      replaced_state != nullptr ? *replaced_state : proto::StateSummary();
   if (border.syncs_disk) {
     *report.mutable_durable_revision() = report.applied_revision();
   }
@@ -413,6 +432,7 @@ void TestRegion::deliver_border_update(TestBorder& border, const proto::BorderUp
   if (update.confirmed_boot_id() == border.report.boot_id() &&
       !border.follower.get_revision().is_before(from_proto(update.confirmed_head()))) {
     border.report.set_caught_up(true);
+    border.follower.set_confirmed(true);
   }
   if (update.round_token() != 0 && border.answers_second_round) {
     border.report.set_round_token(update.round_token());

@@ -86,6 +86,8 @@ class TestRegion {
   CommandOutcome apply_request(const proto::ApplyRequest& request,
                                std::size_t controller_index = 0);
   CommandOutcome confirm_down(const std::vector<std::string>& names);
+  /// Restores `backup` through one controller. Returns whether it knows the replaced history.
+  bool restore_backup(ClusterState backup, std::size_t controller_index = 0);
   /// Requests blocks for a host from its gateway, and returns whether it gets them within
   /// `timeout`.
   bool lease_blocks(std::size_t host_index, std::uint32_t block_count, Duration timeout = 1s);

@@ -51,6 +51,14 @@ MUTATIONS = {
         ("sim/deterministic/store_client.cpp", r" && has_majority", "")]),
     "border_snapshot": ("no_grants", [
         ("src/store/recovery_core.cpp", r"may_replace_seed && ", "false && ")]),
+    "restored_revision": ("diverged_state", [
+        ("src/controller/fencing/override_planner.cpp", r"revision\.hash = random\(\);", "")]),
+    "restored_members": ("unfenced_border", [
+        ("src/controller/fencing/membership_verifier.cpp", r"evidence\.membership = &summary\.membership\(\);", "")]),
+    "restored_members_quorum": ("unfenced_border", [
+        ("src/controller/fencing/membership_verifier.cpp", r"has_quorum = is_source_current", "has_quorum = true")]),
+    "restored_timeouts": ("early_grant", [
+        ("src/controller/fencing/membership_verifier.cpp", r", collect_inheritance\(\)", ", {}")]),
     "head_compare": ("lost_commit|history_loss_alert|double_issued", [
         ("sim/deterministic/raft_group.cpp", r"request->expected_head != log_\.get_head\(\)",
          "request->expected_head.sequence > log_.entries.size()")]),
@@ -98,7 +106,8 @@ def test_every_seed_keeps_the_invariants_and_recovers():
                   "cold starts of a bare majority", "commits on a third of the borders",
                   "reclamations beside a dead border", "borders learned without a controller",
                   "removals of more than a third of the borders",
-                  "etcd quorums of a minority", "cold starts with a cut link", "states recovered from a border"]:
+                  "etcd quorums of a minority", "cold starts with a cut link", "states recovered from a border",
+                  "restores with a quorum read", "restores without a quorum read", "unlisted borders confirmed down"]:
         assert f"{event}: " in result.stdout
 
 

@@ -35,8 +35,17 @@ void add_confirm_down_command(CLI::App& group, const GlobalOptions& options) {
   CLI::App& command = *group.add_subcommand(
       "confirm-down",
       "State that borders are powered off now, so that revocations stop waiting for them");
-  command.add_option("border", *names, "Every border that is down")->required();
+  command.require_option(1);
+  command.add_option("border", *names, "Every border that is down");
+  command.add_flag("--unlisted")
+      ->description("After a restore: every border that the alert does not name")
+      ->disable_flag_override();
   set_api_action(command, options, [&options, names](api::ApiClient& client) -> Status {
+    if (names->empty()) {
+      BLOCKNAT_ASSIGN_OR_RETURN(result, client.post("/v1/confirm-down/unlisted"));
+      print_result(options, result, "confirmed down: every border that is not a member");
+      return {};
+    }
     json::object body;
     body["borders"] = json::array(names->begin(), names->end());
     BLOCKNAT_ASSIGN_OR_RETURN(result, client.post("/v1/confirm-down", json::serialize(body)));

@@ -5,9 +5,13 @@
 #include "api/administration/backup_file.h"
 #include "apps/cli/result_printer.h"
 #include "io/file.h"
+#include "state/replaced_state.h"
 
 namespace blocknat::cli {
 namespace {
+
+/// Controllers that have just started elect a leader, or hear each other, within this time.
+constexpr Duration kQuorumTimeout = 5s;
 
 struct Arguments {
   const GlobalOptions& options;
@@ -61,8 +65,21 @@ Status request_override(const Arguments& arguments, api::ApiClient& client, std:
                         const std::string& body) {
   const std::string target =
       api::make_target(path, {{"confirm", arguments.is_confirmed ? "true" : ""}});
+  if (arguments.is_confirmed) {
+    // Every controller is safe, but one with a quorum spares UDP and ICMP the longest probation.
+    client.select_current_server(kQuorumTimeout);
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(result, client.post_at_most_once(target, body));
-  print_result(arguments.options, result, "cold start begun; follow it with `blocknat status`");
+  std::string summary =
+      "cold start begun; apply your manifests, and follow it with `blocknat status`";
+  if (format_field(result, "/history_known") == "no") {
+    summary += fmt::format(
+        "\nThe latest state is unknown, so UDP and ICMP get a probation of at least {}. Start "
+        "every "
+        "border with its disk.",
+        format_duration(kUnknownHistoryProbation));
+  }
+  print_result(arguments.options, result, summary);
   return {};
 }
 

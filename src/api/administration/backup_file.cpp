@@ -52,7 +52,7 @@ Result<Backup> decode_backup(std::string_view bytes) {
   BLOCKNAT_ASSIGN_OR_RETURN(header, read_verified_header(bytes));
   const std::string_view snapshot = bytes.substr(kSnapshotOffset);
   BLOCKNAT_ASSIGN_OR_RETURN(state, ClusterState::decode_snapshot(snapshot, StateScope::Full));
-  return Backup{header.created_unix_ms, std::string(snapshot), std::move(state)};
+  return Backup{header.created_unix_ms, std::move(state)};
 }
 
 boost::json::object describe_backup(const Backup& backup) {

@@ -8,8 +8,6 @@ namespace blocknat::api {
 
 struct Backup {
   std::int64_t created_unix_ms = 0;
-  /// `state`, encoded.
-  std::string snapshot;
   ClusterState state;
 };
 

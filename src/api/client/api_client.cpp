@@ -34,6 +34,10 @@ Result<ApiResponse> decode_response(const HttpResponse& response) {
   return ApiResponse{.status = response.status, .body = std::move(*body)};
 }
 
+bool is_current(const HttpResponse& response) {
+  return response.status != kServiceUnavailable && !response.headers.contains(kStaleHeader);
+}
+
 HttpRequest make_request(std::string_view method, const std::string& target,
                          const std::string& body) {
   return {.method = std::string(method),
@@ -73,11 +77,22 @@ class ApiClient::Transport {
     return response;
   }
 
+  void select_current_server(Duration timeout) {
+    is_repeatable_ = true;
+    const MonotonicTime deadline = get_monotonic_time() + timeout;
+    for (; get_monotonic_time() < deadline; std::this_thread::sleep_for(kRetryInterval)) {
+      const auto response = try_each_server({.target = "/v1/settings"}, {}, kInitialPingTimeout,
+                                            /*reports_stale=*/false);
+      if (response && is_current(*response)) {
+        return;
+      }
+    }
+  }
+
  private:
   /// Prefers the answer of a controller that has a leader to a stale answer, and that to a 503.
-  /// A 503 with kRetryAfterHeader keeps the next attempt on the same server.
   Result<HttpResponse> try_each_server(const HttpRequest& request, Duration wait,
-                                       Duration ping_timeout) {
+                                       Duration ping_timeout, bool reports_stale = true) {
     std::vector<std::string> failures;
     std::optional<HttpResponse> fallback;
     for (std::size_t attempt = 0; attempt < servers_.size(); ++attempt) {
@@ -91,11 +106,8 @@ class ApiClient::Transport {
       }
       if (!response) {
         failures.push_back(response.error().message);
-      } else if (response->status != kServiceUnavailable &&
-                 !response->headers.contains(kStaleHeader)) {
+      } else if (is_current(*response)) {
         liveness_expiry_time_ = get_monotonic_time() + kRetryInterval;
-        return response;
-      } else if (response->headers.contains(kRetryAfterHeader)) {
         return response;
       } else if (!fallback || fallback->status == kServiceUnavailable) {
         fallback = std::move(*response);
@@ -104,7 +116,8 @@ class ApiClient::Transport {
       server_index_ = (server_index_ + 1) % servers_.size();
     }
     if (fallback) {
-      if (fallback->status != kServiceUnavailable && options_.report_stale_response) {
+      if (reports_stale && fallback->status != kServiceUnavailable &&
+          options_.report_stale_response) {
         options_.report_stale_response(fallback->headers.at(kStaleHeader));
       }
       return std::move(*fallback);
@@ -190,6 +203,10 @@ Result<ApiResponse> ApiClient::send_request(std::string_view method, const std::
                                             const std::string& body, Duration wait) {
   return transport_->send_with_failover(make_request(method, target, body), wait)
       .and_then(decode_response);
+}
+
+void ApiClient::select_current_server(Duration timeout) {
+  transport_->select_current_server(timeout);
 }
 
 Result<json::value> ApiClient::post_at_most_once(const std::string& target,

@@ -69,6 +69,9 @@ class ApiClient {
   Result<boost::json::value> post(const std::string& target, const std::string& body = {}) {
     return take_body(send_request("POST", target, body));
   }
+  /// Waits up to `timeout` for a controller that can read from a quorum, and sends it the next
+  /// request first.
+  void select_current_server(Duration timeout);
   /// For a request that must not run twice: fails if a controller gets it and does not answer.
   Result<boost::json::value> post_at_most_once(const std::string& target, const std::string& body);
   Result<EncodedPage> get_page(const std::string& target);

@@ -117,9 +117,11 @@ std::vector<std::string> decode_border_names(const config::ConfigNode& root) {
   return names;
 }
 
-void confirm_borders_down(ApiContext& context, const Request& request, const Responder& respond) {
+void confirm_borders_down(ApiContext& context, bool is_unlisted, const Request& request,
+                          const Responder& respond) {
   const std::vector<std::string> names =
-      require_valid("body", decode_body(decode_border_names, request.body));
+      is_unlisted ? std::vector<std::string>()
+                  : require_valid("body", decode_body(decode_border_names, request.body));
   context.require_caught_up();
   // A deleted border takes part in the membership change that removes it.
   const proto::BorderMembership& membership =
@@ -130,15 +132,16 @@ void confirm_borders_down(ApiContext& context, const Request& request, const Res
       context.require_resource<proto::Border>(name);
     }
   }
-  const auto handle_outcome =
-      [names, respond, actor = request.peer->name](const controller::CommandOutcome& outcome) {
-        if (!outcome) {
-          respond(make_error_response(outcome.error()));
-          return;
-        }
-        spdlog::warn("admin/{} confirmed down: {}", actor, fmt::join(names, ", "));
-        respond(make_json_response({{"borders", boost::json::array(names.begin(), names.end())}}));
-      };
+  const auto handle_outcome = [names, respond, actor = request.peer->name](
+                                  const controller::CommandOutcome& outcome) {
+    if (!outcome) {
+      respond(make_error_response(outcome.error()));
+      return;
+    }
+    spdlog::warn("admin/{} confirmed down: {}", actor,
+                 names.empty() ? "the unlisted borders" : fmt::to_string(fmt::join(names, ", ")));
+    respond(make_json_response({{"borders", boost::json::array(names.begin(), names.end())}}));
+  };
   context.control_plane.confirm_borders_down(names, handle_outcome, request.is_abandoned);
 }
 
@@ -174,7 +177,9 @@ void add_change_routes(Router& router, ApiContext& context) {
   add_route("POST", "/v1/addresses/{}/undrain",
             std::bind_front(make_address_drain_decoder, std::cref(context), false));
   router.add_route("POST", "/v1/confirm-down", Access::Admin,
-                   std::bind_front(confirm_borders_down, std::ref(context)));
+                   std::bind_front(confirm_borders_down, std::ref(context), /*is_unlisted=*/false));
+  router.add_route("POST", "/v1/confirm-down/unlisted", Access::Admin,
+                   std::bind_front(confirm_borders_down, std::ref(context), /*is_unlisted=*/true));
 }
 
 }  // namespace blocknat::api

@@ -7,8 +7,6 @@ constexpr Duration kControllerTimeout = 250ms;
 /// A snapshot in transit delays the heartbeats behind it.
 constexpr Duration kNewestHeadTimeout = 1s;
 constexpr Duration kSnapshotInterval = 3s;
-/// Longer than a stall between two heartbeats of a controller.
-constexpr Duration kOutdatedControllerTimeout = 5s;
 
 }  // namespace
 
@@ -17,9 +15,6 @@ void ControllerTracker::record_update(const proto::BorderUpdate& update, const R
   const Revision head = from_proto(update.head());
   if (!head.is_before(applied) && head != Revision()) {
     last_controller_time_ = current_time;
-  }
-  if (head.epoch < applied.epoch) {
-    outdated_controller_until_ = current_time + kOutdatedControllerTimeout;
   }
   if (!head.is_before(newest_head_) || current_time - newest_head_time_ >= kNewestHeadTimeout) {
     newest_head_ = head;

@@ -21,10 +21,6 @@ class ControllerTracker {
 
   /// Returns whether a controller that is not behind this border was heard recently.
   bool has_controller(MonotonicTime current_time) const;
-  /// Returns whether a controller has recently announced no head, or one of an earlier epoch.
-  bool has_outdated_controller(MonotonicTime current_time) const {
-    return current_time < outdated_controller_until_;
-  }
   /// Returns the newest head that was announced recently, or the zero revision.
   Revision get_announced_head(MonotonicTime current_time) const;
   /// See CatchUpEvidence::confirmed_head.
@@ -48,7 +44,6 @@ class ControllerTracker {
   MonotonicTime newest_head_time_;
   std::optional<MonotonicTime> last_controller_time_;
   MonotonicTime durability_awaited_until_;
-  MonotonicTime outdated_controller_until_ = MonotonicTime::min();
 };
 
 }  // namespace blocknat::border

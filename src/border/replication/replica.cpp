@@ -8,6 +8,7 @@ namespace blocknat::border {
 Replica::Replica(std::string_view state_file) {
   const StateFileContents contents = decode_state_file(state_file);
   StateChanges changes;
+  follower_.set_confirmed(!contents.is_unconfirmed);
   if (!contents.snapshot.empty() && follower_.apply_snapshot(contents.snapshot, changes)) {
     for (const std::string_view entry : contents.entries) {
       const Revision previous = get_revision();
@@ -29,6 +30,7 @@ Replica::Replica(std::string_view state_file) {
 Status Replica::apply_update(std::string_view snapshot,
                              const google::protobuf::RepeatedPtrField<std::string>& entries,
                              StateChanges& changes) {
+  follower_.set_confirmed(!persister_.is_unconfirmed());
   if (!snapshot.empty()) {
     BLOCKNAT_ASSIGN_OR_RETURN(is_applied, follower_.apply_snapshot(snapshot, changes));
     if (is_applied) {

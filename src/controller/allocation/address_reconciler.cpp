@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/permit_rules.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -50,24 +52,48 @@ void plan_drain_completion(const LeaseMap& leases, const proto::Gateway& gateway
   }
 }
 
+/// Returns whether no border forwards a lease from before the last RevokeAll.
+bool is_replaced_history_fenced(const ClusterState& state) {
+  const LeaseMap& leases = state.get_leases();
+  if (state.get_border_membership().has_verification()) {
+    return false;
+  }
+  // Without a block to fence, only the first set of witnesses passes the rounds.
+  return leases.get_addresses().empty()
+             ? state.get_revoke_all_epoch() == 0 || is_established(state.get_witness_marker())
+             : leases.get_unowned_count() == 0 || leases.get_fencing_count() == 0;
+}
+
 }  // namespace
 
-std::vector<proto::LogRecord> AddressReconciler::plan_new_assignments() const {
+std::vector<proto::LogRecord> AddressReconciler::plan_new_assignments(MonotonicTime current_time) {
   const ClusterState& state = view_.get_state();
+  const LeaseMap& leases = state.get_leases();
+  if (!fence_end_time_ && is_replaced_history_fenced(state)) {
+    fence_end_time_ = current_time;
+  }
+  const bool has_quarantine_ended =
+      state.get_revoke_all_epoch() == 0 ||
+      (!leases.get_addresses().empty() && leases.get_unowned_count() == 0);
   std::vector<proto::LogRecord> records;
+  has_waiting_addresses_ = !fence_end_time_;
   for (const proto::Gateway& gateway : state.get_resources().get_gateways()) {
     for (const std::uint32_t address : gateway.addresses()) {
-      if (state.get_leases().find_address(Ipv4Address(address)) == nullptr &&
-          records.size() < kMaxAssignmentsPerEntry) {
+      if (leases.find_address(Ipv4Address(address)) != nullptr) {
+        continue;
+      }
+      const bool was_unused = !leases.do_new_addresses_need_probation() &&
+                              !leases.get_probations().contains_address(Ipv4Address(address));
+      const bool may_assign =
+          fence_end_time_ && (has_quarantine_ended || was_unused ||
+                              current_time - *fence_end_time_ >= gateway.reuse_delay_ms() * 1ms);
+      has_waiting_addresses_ |= !may_assign;
+      if (may_assign && records.size() < kMaxAssignmentsPerEntry) {
         records.push_back(make_assignment(address, &gateway));
       }
     }
   }
   return records;
-}
-
-bool AddressReconciler::can_assign_new_addresses() const {
-  return view_.get_state().get_leases().get_unowned_count() == 0;
 }
 
 std::vector<proto::LogRecord> AddressReconciler::plan_inactive_addresses(

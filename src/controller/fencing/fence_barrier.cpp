@@ -19,7 +19,6 @@ constexpr Duration kFenceRetryDelay = 10s;
 constexpr Duration kReconnectDelay = 2s;
 /// A border that is silent for longer is unlikely to answer the second round.
 constexpr Duration kMaxSilenceInWait = 10s;
-constexpr Duration kAlertDelay = 5s;
 /// Running borders report a marker within this time.
 constexpr Duration kReportDelay = 1s;
 
@@ -287,8 +286,9 @@ bool FenceBarrier::may_power_off(const proto::Border& border, MonotonicTime curr
 
 std::optional<Alert> FenceBarrier::get_alert(MonotonicTime current_time) const {
   // A wait for permits is expected, unless restarts keep starting it again.
-  const Duration alert_delay =
-      rounds_ && rounds_->permit_wait ? 3 * get_permit_wait(options_.permit_duration) : kAlertDelay;
+  const Duration alert_delay = rounds_ && rounds_->permit_wait
+                                   ? 3 * get_permit_wait(options_.permit_duration)
+                                   : kFenceAlertDelay;
   if (!waiting_time_ || current_time - *waiting_time_ < alert_delay || missing_borders_.empty()) {
     return std::nullopt;
   }

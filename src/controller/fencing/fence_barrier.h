@@ -13,6 +13,9 @@
 
 namespace blocknat::controller {
 
+/// A fence that has waited this long needs an operator.
+inline constexpr Duration kFenceAlertDelay = 5s;
+
 /// What has passed both rounds. It is the membership change alone, if there is one.
 struct BarrierResult {
   std::vector<LeaseReference> fenced_leases;

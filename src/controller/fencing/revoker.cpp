@@ -21,6 +21,7 @@ Revoker::Revoker(ClusterView view, EntryBuilder& builder, ControllerOutput& outp
       output_(output),
       witnesses_(view, builder, output),
       barrier_(view, witnesses_, output, random, options),
+      verifier_(view, builder, output, current_time),
       silence_monitor_(view, current_time),
       silence_check_time_(current_time) {
   for (const LeaseReference& lease :
@@ -38,6 +39,10 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
   barrier_.track_silent_borders(current_time);
   witnesses_.track_borders(current_time);
   witnesses_.plan_durability(current_time);
+  if (verifier_.is_verifying()) {
+    verifier_.plan_verification(current_time);
+    return;
+  }
   // Blocks that wait for egress permits need no further rounds, and delay no membership change.
   if (fenced_blocks_.is_empty() || view_.is_membership_changing()) {
     advance_barrier(current_time);
@@ -57,6 +62,12 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
 
 Status Revoker::confirm_borders_down(const std::vector<std::string>& names,
                                      MonotonicTime current_time) {
+  if (names.empty()) {
+    return verifier_.confirm_unlisted_down();
+  }
+  if (verifier_.is_verifying()) {
+    return make_error("{}", verifier_.describe_wait(current_time));
+  }
   for (const std::string& name : names) {
     // A deleted border takes part in the membership change that removes it.
     const auto& previous_members = view_.get_state().get_border_membership().previous_members();
@@ -76,7 +87,8 @@ Status Revoker::confirm_borders_down(const std::vector<std::string>& names,
 
 std::vector<Alert> Revoker::get_alerts(MonotonicTime current_time) const {
   std::vector<Alert> alerts;
-  for (const auto& alert : {barrier_.get_alert(current_time), silence_monitor_.get_alert()}) {
+  for (const auto& alert : {verifier_.get_alert(current_time), barrier_.get_alert(current_time),
+                            silence_monitor_.get_alert()}) {
     if (alert) {
       alerts.push_back(*alert);
     }

@@ -2,6 +2,7 @@
 
 #include "controller/allocation/entry_builder.h"
 #include "controller/fencing/fence_barrier.h"
+#include "controller/fencing/membership_verifier.h"
 #include "controller/fencing/silence_monitor.h"
 #include "controller/fencing/transition_queue.h"
 
@@ -18,7 +19,8 @@ class Revoker {
   void plan_revocations(MonotonicTime current_time);
   /// Stages only the markers that can let the watermark advance.
   void plan_durability(MonotonicTime current_time) { witnesses_.plan_durability(current_time); }
-  /// Fails unless `names` are silent members for which a fence or a removal is waiting.
+  /// Fails unless `names` are silent members for which a fence or a removal is waiting. See
+  /// ControlPlane::confirm_borders_down for an empty list.
   Status confirm_borders_down(const std::vector<std::string>& names, MonotonicTime current_time);
 
   FenceBarrier& get_barrier() { return barrier_; }
@@ -40,6 +42,7 @@ class Revoker {
   ControllerOutput& output_;
   WitnessPlanner witnesses_;
   FenceBarrier barrier_;
+  MembershipVerifier verifier_;
   SilenceMonitor silence_monitor_;
   TransitionQueue fenced_blocks_{BlockState::Fencing};
   TransitionQueue quarantined_blocks_{BlockState::Quarantined};

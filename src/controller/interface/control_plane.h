@@ -49,9 +49,6 @@ struct BorderStatus {
   Duration lag{};
   /// The last BorderReport.health.
   std::string health;
-  /// See BorderReport.border_membership.
-  proto::BorderMembership membership;
-  proto::ProbationDurations probation_durations;
 };
 
 /// Block counts of one gateway, over its addresses that are neither draining nor withdrawn.
@@ -107,8 +104,6 @@ struct ClusterStatus {
   std::string leader;
   /// The state is loaded and the watermark is established. Before that, get_state() is stale.
   bool is_ready = false;
-  /// Time since this controller's process started.
-  Duration uptime{};
   Revision committed_revision;
   Revision revealed_revision;
   std::vector<ControllerStatus> controllers;
@@ -168,9 +163,16 @@ class ControlPlane {
   virtual void submit_apply(proto::ApplyRequest request, CommandCallback callback,
                             AbandonmentCheck is_abandoned) = 0;
   /// States that `borders` are powered off now (S8). It applies to the fence or the removal that
-  /// is waiting for them, and fails if there is none or if one of them is still heard.
+  /// is waiting for them, and fails if there is none or if one of them is still heard. An empty
+  /// list stands for every border that is not a member, and ends a MembershipVerification (S4).
   virtual void confirm_borders_down(std::vector<std::string> borders, CommandCallback callback,
                                     AbandonmentCheck is_abandoned) = 0;
+  /// Must precede each restore, whose `backup` it turns into the state to install, and each forced
+  /// cold start, for which `backup` is null. `is_current` comes from await_current_state. Returns
+  /// whether the whole replaced history is known (S4).
+  virtual bool prepare_override(bool is_current, ClusterState* backup) = 0;
+  /// Must follow if the store then fails.
+  virtual void cancel_override() = 0;
   /// Sends AgentQuery.request to a host through whichever controller serves it.
   virtual void query_agent(HostId host_id, std::string request, QueryCallback callback) = 0;
 

@@ -11,7 +11,6 @@ constexpr std::uint64_t kMaxUnrevealedEntryCount = 1024;
 constexpr std::size_t kMaxChangesPerEntry = 8192;
 /// Leaves space for one more request, which changes at most 4,096 blocks.
 constexpr std::size_t kMaxBytesBeforeRequest = store::kMaxEntryBytes - (std::size_t{1} << 20);
-constexpr std::uint64_t kMinLeaseIdIncrement = std::uint64_t{1} << 51;
 
 }  // namespace
 
@@ -44,7 +43,7 @@ void Leader::append_next_entry(WallTime wall_time, MonotonicTime current_time) {
   const std::uint64_t unrevealed_count =
       log.get_committed_revision().sequence - log.get_revealed_revision().sequence;
   if (!is_established()) {
-    plan_takeover();
+    plan_takeover(current_time);
   } else if (unrevealed_count >= kMaxUnrevealedEntryCount) {
     revoker_->plan_durability(current_time);
     if (!writer_.has_staged_records()) {
@@ -90,19 +89,17 @@ void Leader::plan_features() {
   }
 }
 
-void Leader::plan_takeover() {
+void Leader::plan_takeover(MonotonicTime current_time) {
   stage_takeover(compute_available_features(dependencies_.view));
   if (builder_.get_state().get_revoke_all_epoch() < dependencies_.loader.get_forced_epoch()) {
-    proto::LogRecord record;
-    record.mutable_revoke_all()->set_epoch(epoch_);
-    record.mutable_revoke_all()->set_lease_id_increment(
-        kMinLeaseIdIncrement + dependencies_.random.draw_below(kMinLeaseIdIncrement));
-    builder_.stage_record(std::move(record));
+    builder_.stage_records(
+        dependencies_.override_planner.plan_revocation(epoch_, dependencies_.random, current_time));
   }
 }
 
 bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
-  if (current_time >= maintenance_time_) {
+  const bool is_maintenance_due = current_time >= maintenance_time_;
+  if (is_maintenance_due) {
     maintenance_time_ = current_time + kTickInterval / 2;
     plan_features();
     revoker_->plan_revocations(current_time);
@@ -111,9 +108,10 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
   plan_history_loss();
   const bool has_command_results =
       commands_.plan_commands(builder_, *revoker_, wall_time, current_time);
-  if (builder_.has_gateway_change() && addresses_.can_assign_new_addresses()) {
+  // The addresses that wait for a RevokeAll are checked again at each maintenance.
+  if (builder_.has_gateway_change() || (is_maintenance_due && addresses_.has_waiting_addresses())) {
     builder_.clear_gateway_change();
-    builder_.stage_records(addresses_.plan_new_assignments());
+    builder_.stage_records(addresses_.plan_new_assignments(current_time));
   }
   if (has_command_results || writer_.has_staged_records() || has_backlog_ ||
       current_time >= get_next_deadline()) {

@@ -4,6 +4,7 @@
 
 #include "base/wall_time.h"
 #include "controller/allocation/address_reconciler.h"
+#include "controller/fencing/override_planner.h"
 #include "controller/fencing/revoker.h"
 #include "controller/interface/controller_options.h"
 #include "controller/leader/batch_pacer.h"
@@ -22,6 +23,7 @@ class Leader {
     ClusterView view;
     const LogLoader& loader;
     const HistoryMonitor& history;
+    const OverridePlanner& override_planner;
     LogReplica& log;
     store::LogStore& store;
     ControllerOutput& output;
@@ -52,7 +54,7 @@ class Leader {
 
  private:
   void stage_takeover(std::uint64_t enabled_features);
-  void plan_takeover();
+  void plan_takeover(MonotonicTime current_time);
   void plan_features();
   /// Returns whether an entry must be appended.
   bool plan_entry(WallTime wall_time, MonotonicTime current_time);

@@ -42,13 +42,13 @@ std::vector<store::BorderEntry> decode_border_entries(const proto::BorderReport&
   return entries;
 }
 
-store::SeedContents describe_seed(const Revision& revision,
-                                  const proto::BorderMembership& membership) {
-  store::SeedContents contents{.head = to_log_head(revision)};
-  for (const proto::Border& member : membership.members()) {
-    contents.border_names.push_back(member.name());
+store::RestoredLog encode_restored_log(const ClusterState& state) {
+  store::RestoredLog log{.contents = {.head = to_log_head(state.get_revision())},
+                         .checkpoint = state.encode_snapshot(StateScope::Full)};
+  for (const proto::Border& member : state.get_border_membership().members()) {
+    log.contents.border_names.push_back(member.name());
   }
-  return contents;
+  return log;
 }
 
 Result<store::RestoredLog> decode_border_snapshot(std::string_view encoded_snapshot) {
@@ -57,8 +57,7 @@ Result<store::RestoredLog> decode_border_snapshot(std::string_view encoded_snaps
   if (!state.has_full_scope()) {
     return make_error("the snapshot at revision {} has no VMs", to_string(state.get_revision()));
   }
-  return store::RestoredLog{describe_seed(state.get_revision(), state.get_border_membership()),
-                            state.encode_snapshot(StateScope::Full)};
+  return encode_restored_log(state);
 }
 
 }  // namespace blocknat::controller

@@ -17,9 +17,8 @@ Status verify_hash_chain(std::span<const std::string> entries, const store::LogH
 /// Decodes `report.requested_entries` up to the first malformed one.
 std::vector<store::BorderEntry> decode_border_entries(const proto::BorderReport& report);
 
-/// Returns what a log that ends at `revision` with `membership` contains.
-store::SeedContents describe_seed(const Revision& revision,
-                                  const proto::BorderMembership& membership);
+/// Returns the log that consists of a checkpoint of `state`.
+store::RestoredLog encode_restored_log(const ClusterState& state);
 
 /// Fails unless `encoded_snapshot` is a valid BorderReport.requested_snapshot with the full state.
 Result<store::RestoredLog> decode_border_snapshot(std::string_view encoded_snapshot);

@@ -1,11 +1,9 @@
 """An address that is added after a restore serves TCP, UDP and ICMP."""
 
 import json
-import time
 
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vm, list_leases
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS, TcpServer
 
 
@@ -30,22 +28,16 @@ def add_address_after_restore(create_cluster, tmp_path, *other_gateways):
     return cluster
 
 
-@mark_known_bug("O23", "after any restore, each new address carries only TCP at first")
 def test_address_that_was_never_used_serves_icmp_after_a_restore(create_cluster, tmp_path):
     cluster = add_address_after_restore(create_cluster, tmp_path)
     server = TcpServer(cluster)
     wait_until(lambda: server.open_pairs("new"), description="a TCP connection")
 
     result = cluster.run_in("new", "ping", "-c1", "-w5", SERVER_ADDRESS, check=False)
-    assert_fixed(result.returncode == 0, result.stdout)
+    assert result.returncode == 0, result.stdout
 
 
-@mark_known_bug("N212", "after a restore, a new address waits for the longest timeout of any gateway")
 def test_other_tenants_timeout_delays_no_new_address_after_a_restore(create_cluster, tmp_path):
     cluster = add_address_after_restore(create_cluster, tmp_path, declare_gateway("slow", 55, udp_timeout="2h"))
 
-    deadline = time.monotonic() + 15
-    while not (leases := list_leases(cluster, "new")) and time.monotonic() < deadline:
-        time.sleep(0.2)
-
-    assert_fixed(leases, "the new gateway has no lease")
+    wait_until(lambda: list_leases(cluster, "new"), 15, "a lease of the new gateway")

@@ -87,7 +87,7 @@ def test_restore_waits_for_controllers_that_save_their_promise_slowly(create_clu
     results = []
 
     # A stalled controller can fail one request. The CLI would repeat it without the delay.
-    while len(results) < 3 and {"started": True} not in results:
+    while len(results) < 3 and not any(result.get("started") for result in results):
         wait_until(lambda: all(cluster.get_metric(f"controller-{index}", "blocknat_store_member_voting")
                                for index in range(3)), timeout=60)
         for name in "controller-1", "controller-2":
@@ -95,4 +95,4 @@ def test_restore_waits_for_controllers_that_save_their_promise_slowly(create_clu
         results.append(ApiSession(cluster).send_request(
             "POST", "/v1/restore?confirm=true", (tmp_path / "region.backup").read_bytes(), expected_status=None))
 
-    assert {"started": True} in results
+    assert results[-1].get("started"), results
