@@ -82,7 +82,7 @@ def main() -> None:
     with simulator.start_simulator(scenario, extra_arguments, options.build) as run:
         samples = []
         # The simulator prints a line after each second, with times that are negative during the warm-up.
-        for second in 1 - options.warmup, 0, options.duration:
+        for second in 1 - options.warmup, 0, options.duration - 1:
             run.wait_for_log_text(f"{second:6.1f}s")
             samples.append((time.monotonic(), read_thread_times(str(run.process.pid)), read_machine_ticks()))
         report = run.wait_for_report()
