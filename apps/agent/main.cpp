@@ -6,6 +6,7 @@
 #include "agent_runtime/handover.h"
 #include "apps/agent/agent_daemon.h"
 #include "apps/agent/upgrader.h"
+#include "attachment/guard.h"
 #include "base/version.h"
 #include "io/clock.h"
 
@@ -86,9 +87,14 @@ int main(int argc, char** argv) {
   CLI::App app("Translates the outbound connections of one hypervisor's VMs", "blocknat-agent");
   blocknat::agent::AgentOptions options;
   add_agent_options(app, options);
-  CLI11_PARSE(app, argc, argv);
-  const blocknat::Status status = blocknat::agent::run_agent(
-      options, blocknat::agent::get_command_line(app, {argv, argv + argc}));
+  blocknat::Status status;
+  if (argc == 3 && argv[1] == blocknat::attachment::kGuardOption) {
+    status = blocknat::attachment::run_guard(argv[2]);
+  } else {
+    CLI11_PARSE(app, argc, argv);
+    status = blocknat::agent::run_agent(
+        options, blocknat::agent::get_command_line(app, {argv, argv + argc}));
+  }
   if (!status) {
     fmt::print(stderr, "blocknat-agent: {}\n", status.error().message);
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "attachment/gateway_routes.h"
 #include "io/clock.h"
 #include "io/device/interfaces.h"
 #include "io/device/virtual_links.h"
@@ -13,7 +14,6 @@
 namespace blocknat::attachment {
 namespace {
 
-constexpr std::string_view kPortPrefix = "bngw";
 constexpr std::string_view kNatPrefix = "bnat";
 /// A single failure is expected: an interface in the rules can disappear before nft runs.
 constexpr unsigned kMaxFailureCount = 3;
@@ -32,18 +32,18 @@ struct PortSettings {
   std::uint16_t vlan_id = 0;
 };
 
-std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::VmAddresses& vms,
+std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::PortRequests& requests,
                                                     const LinkTable& links) {
   std::map<unsigned, PortSettings> ports;
   std::optional<std::map<unsigned, std::uint16_t>> vlan_ids;
-  for (const auto& [interface_index, address] : vms) {
+  for (const auto& [interface_index, request] : requests) {
     const Link& link = *links.find_by_index(interface_index);
     PortSettings& port = ports[interface_index] = {
-        .pair = {.name = fmt::format("{}{}", kPortPrefix, interface_index),
+        .pair = {.name = get_gateway_port_name(interface_index),
                  .peer_name = fmt::format("{}{}", kNatPrefix, interface_index),
                  .mtu = link.mtu,
                  .bridge_index = link.master_index},
-        .vm_address = address};
+        .vm_address = request.vm_address};
     if (const Link* bridge = links.find_by_index(link.master_index);
         bridge != nullptr && bridge->filters_vlans) {
       if (!vlan_ids) {
@@ -110,12 +110,25 @@ Result<VethPair> ensure_port(const PortSettings& settings, const Link& vm_link,
   return pair;
 }
 
-/// Returns the index in a gateway port's name, or 0 for another interface.
-unsigned get_vm_interface_index(const Link& link) {
-  const unsigned index = link.name.starts_with(kPortPrefix)
-                             ? std::strtoul(link.name.c_str() + kPortPrefix.size(), nullptr, 10)
-                             : 0;
-  return link.kind == "veth" && link.name == fmt::format("{}{}", kPortPrefix, index) ? index : 0;
+/// Returns the connection to the port `pair`, after adding its routes.
+Result<GatewayConnection> connect_port(const GatewayPorts::PortRequest& request, VethPair pair,
+                                       const Link& vm_link, const Result<GatewayRoutes>& routes) {
+  const bool is_bridged = vm_link.master_index != 0;
+  GatewayConnection connection{.vm_interface_index = vm_link.index,
+                               .vm_interface_name = is_bridged ? "" : vm_link.name,
+                               .port_index = pair.index,
+                               .port_name = get_gateway_port_name(vm_link.index),
+                               .gateway_mac_address = get_gateway_mac_address(request.vm_address),
+                               .is_bridged = is_bridged,
+                               .is_released = !is_bridged && request.is_released};
+  if (!is_bridged && request.is_routed) {
+    BLOCKNAT_RETURN_IF_ERROR(routes);
+    connection.is_routed = true;
+    connection.guest_mac_address = request.guest_mac_address;
+    connection.owns_forwarding = routes->owns_forwarding(vm_link);
+    BLOCKNAT_RETURN_IF_ERROR(routes->ensure_routes(connection));
+  }
+  return connection;
 }
 
 void delete_other_ports(const std::map<unsigned, PortSettings>& ports, const LinkTable& links) {
@@ -131,26 +144,30 @@ void delete_other_ports(const std::map<unsigned, PortSettings>& ports, const Lin
 
 }  // namespace
 
-GatewayPorts::PortIndexes GatewayPorts::reconcile_ports(const VmAddresses& vms,
-                                                        const std::set<unsigned>& released_indexes,
+GatewayPorts::PortIndexes GatewayPorts::reconcile_ports(const PortRequests& requests,
                                                         const LinkTable& links,
                                                         const HostPolicy& policy) {
-  const std::map<unsigned, PortSettings> ports = make_port_settings(vms, links);
+  const std::map<unsigned, PortSettings> ports = make_port_settings(requests, links);
   delete_other_ports(ports, links);
+  const Result<GatewayRoutes> routes = GatewayRoutes::query(links);
   PortIndexes indexes;
   std::vector<GatewayConnection> connections;
   for (const auto& [interface_index, settings] : ports) {
     const Link& vm_link = *links.find_by_index(interface_index);
-    const bool is_bridged = vm_link.master_index != 0;
-    indexes[interface_index] = ensure_port(settings, vm_link, links).map([&](VethPair pair) {
-      connections.push_back({vm_link.index, is_bridged ? "" : vm_link.name, pair.index,
-                             settings.pair.name, get_gateway_mac_address(settings.vm_address),
-                             is_bridged, !is_bridged && released_indexes.contains(vm_link.index)});
-      const Link* port = links.find_by_index(pair.index);
-      return !is_bridged || (port != nullptr && port->is_forwarding) ? pair.peer_index : 0;
-    });
+    indexes[interface_index] =
+        ensure_port(settings, vm_link, links).and_then([&](VethPair pair) -> Result<unsigned> {
+          BLOCKNAT_ASSIGN_OR_RETURN(
+              connection, connect_port(requests.at(vm_link.index), pair, vm_link, routes));
+          connections.push_back(connection);
+          const Link* port = links.find_by_index(pair.index);
+          const bool is_forwarding = port != nullptr && port->is_forwarding;
+          return !connection.is_bridged || is_forwarding ? pair.peer_index : 0;
+        });
   }
   apply_rules(connections, policy);
+  if (routes && connections_ == connections) {
+    routes->delete_other_routes(connections);
+  }
   for (const GatewayConnection& connection : connections) {
     if (!connections_ || std::ranges::count(*connections_, connection) == 0) {
       indexes[connection.vm_interface_index] =

@@ -12,23 +12,30 @@
 namespace blocknat::attachment {
 
 /// Maintains a veth pair for each VM that has to pass the host's rules. One end, bngwINDEX, is
-/// connected to the VM's interface behind those rules: as a port of its bridge, or by its last
-/// ingress chain. The NAT uses the other end, bnatINDEX, in place of the VM's interface.
+/// connected to the VM's interface behind those rules: as a port of its bridge, by its last ingress
+/// chain, or by GatewayRoutes. The NAT uses the other end, bnatINDEX, in place of the VM's
+/// interface.
 ///
 /// The pairs and their rules outlive the process, and a successor adopts them. Every method may
 /// block.
 class GatewayPorts {
  public:
-  /// The address of each VM that needs a port, by the index of its interface.
-  using VmAddresses = std::map<unsigned, Ipv4Address>;
+  struct PortRequest {
+    Ipv4Address vm_address;
+    /// See GatewayConnection.
+    bool is_released = false;
+    bool is_routed = false;
+    MacAddress guest_mac_address{};
+  };
+  /// By the index of the VM's interface.
+  using PortRequests = std::map<unsigned, PortRequest>;
   /// The index of each port's NAT end, by the index of the VM's interface. It is 0 while the port
   /// does not forward yet.
   using PortIndexes = std::map<unsigned, Result<unsigned>>;
 
-  /// Creates and connects the missing ports, and deletes all others. See release_interfaces for
-  /// `released_indexes`.
-  PortIndexes reconcile_ports(const VmAddresses& vms, const std::set<unsigned>& released_indexes,
-                              const LinkTable& links, const HostPolicy& policy);
+  /// Creates and connects the missing ports, and deletes all others.
+  PortIndexes reconcile_ports(const PortRequests& requests, const LinkTable& links,
+                              const HostPolicy& policy);
   /// Stops diverting the frames of these interfaces to their ports, if they have one and no bridge.
   /// The ports still pass replies.
   void release_interfaces(const std::set<unsigned>& interface_indexes, const HostPolicy& policy);

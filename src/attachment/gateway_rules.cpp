@@ -1,12 +1,20 @@
 #include "attachment/gateway_rules.h"
 
 #include <fmt/format.h>
+#include <linux/netfilter.h>
 
 #include <boost/endian/conversion.hpp>
 #include <vector>
 
+#include "fastpath/bpf/host_watch.h"
+
 namespace blocknat::attachment {
 namespace {
+
+using fastpath::kIpTableName;
+using fastpath::kLinkTableName;
+
+constexpr std::string_view kPortPrefix = "bngw";
 
 // The transit addresses exist only between the last prerouting chain and the first forward chain,
 // so the host's rules see the gateway's address. A reply that the bridge floods, or sends to a
@@ -49,48 +57,152 @@ flush map bridge {0} gateway_addresses
 flush set bridge {0} nat_destinations
 )";
 
-// A hook is bound to a name, which another interface can get, so each rule also checks the index.
-constexpr std::string_view kNetdevRequestChain = R"(table netdev {0} {{
-  chain from_vm_{1} {{
-    type filter hook ingress device "{2}" priority 2147483646;
-    iif {1} ether daddr {5} ether type {{ ip, arp }} fwd to {3}
-    iif {1} ether type arp dup to {3}
+// The host's rules see each packet of a routed connection between the first chain and the last.
+// A packet that they send elsewhere is dropped, because the host may route the VM's address to
+// another guest. For the same reason, the host never reports an expired TTL.
+constexpr std::string_view kIpTable = R"(table ip {0} {{
+  set gateway_ports {{ type iface_index; elements = {{ {1} }}; }}
+  set port_pairs {{ type iface_index . iface_index; elements = {{ {2} }}; }}
+  set nat_destinations {{ type iface_index . ether_addr; elements = {{ {3} }}; }}
+  set closed_interfaces {{ type iface_index; elements = {{ {4} }}; }}
+  chain select_route {{
+    ip ttl 1 ip ttl set 2
+    meta mark set meta mark | {5}
   }}
-}}
-)";
-constexpr std::string_view kNetdevReplyChain = R"(table netdev {0} {{
-  chain to_vm_{1} {{
-    type filter hook ingress device "{4}" priority 2147483646;
-    iif {3} ether saddr {5} fwd to {1}
+  chain enter_route {{
+    type filter hook prerouting priority 2147483646;
+    iif @gateway_ports goto select_route
+    iif . ether daddr @nat_destinations goto select_route
+  }}
+  chain protect_host {{
+    type filter hook input priority -2147483647;
+    iif @gateway_ports drop
+    iif . ether daddr @nat_destinations drop
+  }}
+  chain leave_route {{
+    type filter hook forward priority -2147483647;
+    iif . oif @port_pairs meta mark set meta mark & {6} accept
+    iif @closed_interfaces drop
+    oif @gateway_ports drop
+    iif . ether daddr @nat_destinations drop
+  }}
+  chain save_station {{
+    type filter hook postrouting priority 2147483646;
+    oif @gateway_ports meta mark set {7}
   }}
 }}
 )";
 
-std::string format_bridge_table(const std::vector<GatewayConnection>& connections) {
-  const auto format_elements = [&](std::string_view format) {
-    std::string elements;
-    for (const GatewayConnection& connection : connections) {
-      elements += fmt::format(
-          fmt::runtime(format), fmt::arg("vm", connection.vm_interface_index),
-          fmt::arg("port", connection.port_index),
-          fmt::arg("gateway", format_mac_address(connection.gateway_mac_address)),
-          fmt::arg("transit", format_mac_address(get_transit_mac_address(connection.port_index))));
-    }
-    return elements;
-  };
+constexpr std::string_view kIpTableFlush = R"(flush table ip {0}
+flush set ip {0} gateway_ports
+flush set ip {0} port_pairs
+flush set ip {0} nat_destinations
+flush set ip {0} closed_interfaces
+)";
+
+/// Routing replaces a request's source MAC address, by which the NAT identifies the guest. The mark
+/// therefore carries this hash of it to the gateway port, where a map restores it.
+constexpr std::string_view kStationHash = "jhash ether saddr mod 0xffffffff seed 0x626e6174";
+
+// A hook is bound to a name, which another interface can get, so each rule also checks the index.
+constexpr std::string_view kRequestChain = R"(  chain from_vm_{vm} {{
+    type filter hook ingress device "{vm_name}" priority 2147483646;
+    iif {vm} ether daddr {gateway} ether type {{ ip, arp }} fwd to {port}
+    iif {vm} ether type arp dup to {port}
+  }}
+)";
+constexpr std::string_view kReplyChain = R"(  chain to_vm_{vm} {{
+    type filter hook ingress device "{port_name}" priority 2147483646;
+    iif {port} ether saddr {gateway} fwd to {vm}
+  }}
+)";
+// nft 1.0.6 makes `ether saddr` depend on an input interface, which an egress chain lacks.
+constexpr std::string_view kRoutedChains = R"(  map stations_{vm} {{
+    typeof meta mark : @ll,48,48; flags dynamic, timeout; timeout 10s; size 256;
+  }}
+  chain from_vm_{vm} {{
+    type filter hook ingress device "{vm_name}" priority 2147483646;
+    iif {vm} ether daddr {gateway} ether type ip \
+      update @stations_{vm} {{ {station_hash} : @ll,48,48 }} meta pkttype set host accept
+    iif {vm} ether daddr {gateway} ether type arp fwd to {port}
+    iif {vm} ether type arp dup to {port}
+  }}
+  chain to_nat_{vm} {{
+    type filter hook egress device "{port_name}" priority 2147483646;
+    meta protocol ip @ll,48,48 set meta mark map @stations_{vm} meta mark set 0 accept
+    meta protocol ip drop
+  }}
+  chain to_vm_{vm} {{
+    type filter hook ingress device "{port_name}" priority 2147483646;
+    iif {port} ether saddr {gateway} ether type arp fwd to {vm}
+    iif {port} ether saddr {gateway} ether daddr {guest} meta pkttype set host accept
+    drop
+  }}
+)";
+
+std::string format_connection(std::string_view format, const GatewayConnection& connection) {
   return fmt::format(
-      kBridgeTable, kRuleTableName, format_elements("{port}, "), format_elements("{port} . {vm}, "),
-      format_elements("{vm} . {gateway} : {transit}, "), format_elements("{port} : {transit}, "),
-      format_elements("{port} : {gateway}, "),
-      format_elements("{vm} . {gateway}, {vm} . {transit}, "));
+      fmt::runtime(format), fmt::arg("vm", connection.vm_interface_index),
+      fmt::arg("vm_name", connection.vm_interface_name), fmt::arg("port", connection.port_index),
+      fmt::arg("port_name", connection.port_name),
+      fmt::arg("gateway", format_mac_address(connection.gateway_mac_address)),
+      fmt::arg("guest", format_mac_address(connection.guest_mac_address)),
+      fmt::arg("transit", format_mac_address(get_transit_mac_address(connection.port_index))),
+      fmt::arg("station_hash", kStationHash));
+}
+
+std::string format_elements(std::string_view format,
+                            const std::vector<GatewayConnection>& connections) {
+  std::string elements;
+  for (const GatewayConnection& connection : connections) {
+    elements += format_connection(format, connection);
+  }
+  return elements;
+}
+
+std::string format_bridge_table(const std::vector<GatewayConnection>& connections) {
+  const auto format = [&](std::string_view text) { return format_elements(text, connections); };
+  return fmt::format(kBridgeTable, kLinkTableName, format("{port}, "), format("{port} . {vm}, "),
+                     format("{vm} . {gateway} : {transit}, "), format("{port} : {transit}, "),
+                     format("{port} : {gateway}, "),
+                     format("{vm} . {gateway}, {vm} . {transit}, "));
+}
+
+std::string format_ip_table(const std::vector<GatewayConnection>& connections) {
+  const auto format = [&](std::string_view text) { return format_elements(text, connections); };
+  std::string closed_interfaces;
+  for (const GatewayConnection& connection : connections) {
+    closed_interfaces +=
+        format_connection(connection.owns_forwarding ? "{vm}, {port}, " : "{port}, ", connection);
+  }
+  return fmt::format(kIpTable, kIpTableName, format("{port}, "),
+                     format("{vm} . {port}, {port} . {vm}, "), format("{vm} . {gateway}, "),
+                     closed_interfaces, kRouteMark, ~kRouteMark, kStationHash);
 }
 
 // Declaring a table first makes its deletion succeed if it does not exist.
-std::string format_table_deletion(std::string_view family) {
-  return fmt::format("table {0} {1}\ndelete table {0} {1}\n", family, kRuleTableName);
+std::string format_table_deletion(std::string_view family, std::string_view name) {
+  return fmt::format("table {0} {1}\ndelete table {0} {1}\n", family, name);
 }
 
 }  // namespace
+
+bool is_own_table(std::uint8_t family, std::string_view name) {
+  return family == NFPROTO_IPV4
+             ? name == kIpTableName
+             : (family == NFPROTO_BRIDGE || family == NFPROTO_NETDEV) && name == kLinkTableName;
+}
+
+std::string get_gateway_port_name(unsigned vm_interface_index) {
+  return fmt::format("{}{}", kPortPrefix, vm_interface_index);
+}
+
+unsigned get_vm_interface_index(const Link& link) {
+  const unsigned index = link.name.starts_with(kPortPrefix)
+                             ? std::strtoul(link.name.c_str() + kPortPrefix.size(), nullptr, 10)
+                             : 0;
+  return link.kind == "veth" && link.name == get_gateway_port_name(index) ? index : 0;
+}
 
 MacAddress get_transit_mac_address(unsigned port_index) {
   MacAddress mac_address{0x02, 0x63};
@@ -100,31 +212,46 @@ MacAddress get_transit_mac_address(unsigned port_index) {
 
 GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections) {
   GatewayRules rules;
-  rules.script = format_table_deletion("netdev");
+  std::string netdev_chains;
   std::vector<GatewayConnection> bridged;
+  std::vector<GatewayConnection> routed;
   for (const GatewayConnection& connection : connections) {
+    const auto add_chains = [&](std::string_view format, std::size_t count) {
+      netdev_chains += format_connection(format, connection);
+      rules.chain_count += count;
+    };
     if (connection.is_bridged) {
       bridged.push_back(connection);
-      continue;
+    } else if (connection.is_routed) {
+      routed.push_back(connection);
+      add_chains(kRoutedChains, 3);
+    } else {
+      if (!connection.is_released) {
+        add_chains(kRequestChain, 1);
+      }
+      add_chains(kReplyChain, 1);
     }
-    const auto add_chain = [&](std::string_view format) {
-      rules.script +=
-          fmt::format(fmt::runtime(format), kRuleTableName, connection.vm_interface_index,
-                      connection.vm_interface_name, connection.port_index, connection.port_name,
-                      format_mac_address(connection.gateway_mac_address));
-      ++rules.chain_count;
-    };
-    if (!connection.is_released) {
-      add_chain(kNetdevRequestChain);
-    }
-    add_chain(kNetdevReplyChain);
+  }
+  std::string tables = format_table_deletion("netdev", kLinkTableName);
+  if (!netdev_chains.empty()) {
+    tables += fmt::format("table netdev {} {{\n{}}}\n", kLinkTableName, netdev_chains);
   }
   if (!bridged.empty()) {
-    rules.script += format_bridge_table(bridged);
+    tables += format_bridge_table(bridged);
     rules.chain_count += 2;
-    rules.update_script = fmt::format(kBridgeTableFlush, kRuleTableName) + rules.script;
   }
-  rules.script.insert(0, format_table_deletion("bridge"));
+  if (!routed.empty()) {
+    tables += format_ip_table(routed);
+    rules.chain_count += 4;
+  }
+  const std::string bridge_deletion = format_table_deletion("bridge", kLinkTableName);
+  const std::string ip_deletion = format_table_deletion("ip", kIpTableName);
+  rules.script = bridge_deletion + ip_deletion + tables;
+  if (!bridged.empty() || !routed.empty()) {
+    rules.update_script =
+        (bridged.empty() ? bridge_deletion : fmt::format(kBridgeTableFlush, kLinkTableName)) +
+        (routed.empty() ? ip_deletion : fmt::format(kIpTableFlush, kIpTableName)) + tables;
+  }
   return rules;
 }
 

@@ -5,12 +5,22 @@
 #include <string>
 #include <string_view>
 
-#include "io/device/ethernet.h"
+#include "io/device/links.h"
 
 namespace blocknat::attachment {
 
-/// The name of the agent's tables, in the bridge and netdev families.
-inline constexpr std::string_view kRuleTableName = "blocknat";
+/// The agent's chains with this priority follow the host's.
+inline constexpr std::int32_t kLastChainPriority = 2147483646;
+/// The bit of the packet mark that selects a routed connection's routes. Packets have it only
+/// between the last prerouting chain and the first forward chain.
+inline constexpr std::uint32_t kRouteMark = 0x20;
+
+/// `family` is an NFPROTO_* value.
+bool is_own_table(std::uint8_t family, std::string_view name);
+
+std::string get_gateway_port_name(unsigned vm_interface_index);
+/// Returns the index in a gateway port's name, or 0 for another interface.
+unsigned get_vm_interface_index(const Link& link);
 
 /// The end of a gateway port that faces the VM.
 struct GatewayConnection {
@@ -23,6 +33,12 @@ struct GatewayConnection {
   bool is_bridged = false;
   /// Without a bridge: the NAT reads the VM's interface itself, and only sends through the port.
   bool is_released = false;
+  /// Without a bridge: the host routes the IPv4 packets. See GatewayRoutes.
+  bool is_routed = false;
+  /// Only for a routed connection. Replies to any other station are dropped.
+  MacAddress guest_mac_address{};
+  /// See GatewayRoutes::owns_forwarding.
+  bool owns_forwarding = false;
 
   bool operator==(const GatewayConnection&) const = default;
 };
@@ -35,9 +51,9 @@ MacAddress get_transit_mac_address(unsigned port_index);
 struct GatewayRules {
   /// For `nft -f`. It replaces the agent's tables in one transaction.
   std::string script;
-  /// Has the same result, and fails unless the bridge table exists with its sets. It keeps that
-  /// table's hooks, because a frame that passes one old and one new hook is dropped. It is empty
-  /// without a bridged connection.
+  /// Has the same result, and fails unless the bridge and ip tables that it needs exist with their
+  /// sets. It keeps their hooks, because a frame that passes one old and one new hook is dropped.
+  /// It is empty if it needs neither.
   std::string update_script;
   std::size_t chain_count = 0;
 };

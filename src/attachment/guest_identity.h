@@ -77,6 +77,7 @@ struct DeviceStatus {
   bool is_closed = false;
   /// A switch that the agent cannot see may connect the device to other guests.
   bool is_behind_switch = false;
+  /// Replies need an entry for the guest's MAC address: in a bridge, or for a routed gateway port.
   bool needs_bridge_entry = false;
 };
 

@@ -81,7 +81,20 @@ InterfacePolicy merge_policies(const InterfacePolicy& first, const InterfacePoli
   return {first.has_ingress_filters || second.has_ingress_filters,
           first.has_device_chains || second.has_device_chains,
           first.has_egress_rules || second.has_egress_rules,
-          first.has_bridge_rules || second.has_bridge_rules};
+          first.has_bridge_rules || second.has_bridge_rules,
+          first.has_forwarding_rules || second.has_forwarding_rules,
+          first.has_switch_rules || second.has_switch_rules,
+          first.has_ifb_redirects || second.has_ifb_redirects};
+}
+
+fastpath::RuleKinds get_rule_kinds(const InterfacePolicy& policy) {
+  return (policy.has_ingress_filters ? fastpath::kIngressFilters : 0) |
+         (policy.has_device_chains ? fastpath::kDeviceChains : 0) |
+         (policy.has_egress_rules ? fastpath::kEgressRules : 0) |
+         (policy.has_bridge_rules ? fastpath::kBridgeRules : 0) |
+         (policy.has_forwarding_rules ? fastpath::kForwardingRules : 0) |
+         (policy.has_switch_rules ? fastpath::kSwitchRules : 0) |
+         (policy.has_ifb_redirects ? fastpath::kIfbRedirects : 0);
 }
 
 Result<HostPolicy> HostPolicy::query(const LinkTable& links) {
@@ -95,7 +108,8 @@ Result<HostPolicy> HostPolicy::query(const LinkTable& links) {
     policy.add_chain(std::move(chain));
   }
   policy.has_bridge_chains_ |= has_legacy_ebtables();
-  policy.has_ip_chains_ |= !read_file("/proc/thread-self/net/ip_tables_names").value_or("").empty();
+  policy.has_legacy_ip_rules_ = has_legacy_forwarding_rules();
+  policy.switch_ = links.find_by_name("ovs-netdev");
   policy.bridges_call_iptables_ =
       read_file("/proc/sys/net/bridge/bridge-nf-call-iptables").value_or("").starts_with('1');
   policy.has_ifb_device_ = std::ranges::any_of(
@@ -108,15 +122,16 @@ Result<HostPolicy> HostPolicy::query(const LinkTable& links) {
 }
 
 void HostPolicy::add_chain(NetfilterChain chain) {
-  if (chain.table_name == kRuleTableName &&
-      (chain.family == NFPROTO_BRIDGE || chain.family == NFPROTO_NETDEV)) {
+  if (is_own_table(chain.family, chain.table_name)) {
     ++own_chain_count_;
   } else if (!chain.device_names.empty()) {
     device_chains_.push_back(std::move(chain));
   } else if (chain.hook != NF_INET_LOCAL_IN && chain.hook != NF_INET_LOCAL_OUT) {
     // The bridge family numbers its hooks alike. Forwarded frames pass neither of those two.
     has_bridge_chains_ |= chain.family == NFPROTO_BRIDGE;
-    has_ip_chains_ |= chain.family == NFPROTO_IPV4 || chain.family == NFPROTO_INET;
+    if (chain.family == NFPROTO_IPV4 || chain.family == NFPROTO_INET) {
+      ip_chains_.push_back(std::move(chain));
+    }
   }
 }
 
@@ -126,7 +141,11 @@ InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::Pi
       .has_ingress_filters = has_foreign_programs(link, Hook::Ingress, pins, vlan_filter_id) ||
                              has_chain_redirects(link),
       .has_egress_rules = has_foreign_programs(link, Hook::Egress, pins),
-      .has_bridge_rules = has_bridge_rules(link)};
+      .has_bridge_rules = has_bridge_rules(link),
+      .has_forwarding_rules = has_forwarding_rules(link),
+      // In user space, Open vSwitch reads a port through a packet socket, and sets only this flag.
+      .has_switch_rules = link.master_index != 0 ? link.master_kind != "bridge"
+                                                 : switch_ != nullptr && link.is_promiscuous};
   for (const QueueingDiscipline& discipline : get_disciplines(link.index)) {
     if (discipline.parent == TC_H_INGRESS) {
       policy.has_ingress_filters |= has_foreign_filters(link, TC_H_MIN_INGRESS);
@@ -138,6 +157,9 @@ InterfacePolicy HostPolicy::query_interface(const Link& link, const fastpath::Pi
   }
   policy.has_device_chains = std::ranges::any_of(
       device_chains_, [&](const NetfilterChain& chain) { return is_attached_to(chain, link); });
+  policy.has_ifb_redirects =
+      has_ifb_device_ && (policy.has_ingress_filters || policy.has_egress_rules) &&
+      (has_chain_redirects(link) || has_tc_redirects(link, pins, vlan_filter_id));
   return policy;
 }
 
@@ -169,8 +191,34 @@ std::span<const QueueingDiscipline> HostPolicy::get_disciplines(unsigned interfa
 
 bool HostPolicy::has_bridge_rules(const Link& port) const {
   const Link* bridge = links_->find_by_index(port.master_index);
-  return bridge != nullptr && (has_bridge_chains_ || (has_ip_chains_ && (bridges_call_iptables_ ||
-                                                                         bridge->calls_iptables)));
+  const bool has_ip_rules = has_legacy_ip_rules_ || !ip_chains_.empty();
+  return bridge != nullptr && (has_bridge_chains_ || (has_ip_rules && (bridges_call_iptables_ ||
+                                                                       bridge->calls_iptables)));
+}
+
+bool HostPolicy::has_forwarding_rules(const Link& link) const {
+  if (link.master_index != 0) {
+    return false;
+  }
+  // Only a routed frame continues after the agent's ingress chain.
+  const auto follows_own_chain = [&](const NetfilterChain& chain) {
+    return chain.priority >= kLastChainPriority && is_attached_to(chain, link);
+  };
+  if (has_legacy_ip_rules_ || std::ranges::any_of(device_chains_, follows_own_chain)) {
+    return true;
+  }
+  if (ip_chains_.empty()) {
+    return false;
+  }
+  if (!forwarding_rules_) {
+    forwarding_rules_ = list_ip_rules().map(
+        [&](const std::vector<IpRule>& rules) { return ForwardingRules(ip_chains_, rules); });
+  }
+  const std::string port_name = get_gateway_port_name(link.index);
+  const Link* port = links_->find_by_name(port_name);
+  return !*forwarding_rules_ ||
+         (*forwarding_rules_)
+             ->may_concern({link.index, link.name}, {port != nullptr ? port->index : 0, port_name});
 }
 
 }  // namespace blocknat::attachment

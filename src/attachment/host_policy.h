@@ -1,11 +1,14 @@
 // Finds the host's own firewall rules and bandwidth limits that concern a VM's interface.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "attachment/forwarding_rules.h"
+#include "fastpath/bpf/host_watch.h"
 #include "fastpath/pin_directory.h"
 #include "io/device/links.h"
 #include "io/device/packet_filters.h"
@@ -22,12 +25,19 @@ struct InterfacePolicy {
   bool has_egress_rules = false;
   /// nftables, ebtables or iptables rules that the interface's bridge applies.
   bool has_bridge_rules = false;
+  /// Without a bridge: rules that only a routed packet passes. See ForwardingRules.
+  bool has_forwarding_rules = false;
+  /// The interface is a port of Open vSwitch, or of a device that is no Linux bridge.
+  bool has_switch_rules = false;
+  /// The host has an IFB device, and a filter or chain of the interface may redirect to it.
+  bool has_ifb_redirects = false;
 
   bool operator==(const InterfacePolicy&) const = default;
 };
 
 /// Returns a policy with the rules of both.
 InterfacePolicy merge_policies(const InterfacePolicy& first, const InterfacePolicy& second);
+fastpath::RuleKinds get_rule_kinds(const InterfacePolicy& policy);
 
 /// Every method may block.
 class HostPolicy {
@@ -48,23 +58,32 @@ class HostPolicy {
   /// An IFB device returns the frames that a filter sends to it after their interface's ingress
   /// chains.
   bool has_ifb_device() const { return has_ifb_device_; }
-  /// Returns the number of chains in the agent's tables. See kRuleTableName.
+  /// Returns the number of chains in the agent's tables. See is_own_table.
   std::size_t get_own_chain_count() const { return own_chain_count_; }
+  /// A user-space Open vSwitch has exited, and nothing shows which ports it will have again.
+  bool is_switch_stopped() const { return switch_ != nullptr && !switch_->is_promiscuous; }
   std::span<const QueueingDiscipline> get_disciplines(unsigned interface_index) const;
 
  private:
   explicit HostPolicy(const LinkTable& links) : links_(&links) {}
   void add_chain(NetfilterChain chain);
   bool has_bridge_rules(const Link& port) const;
+  bool has_forwarding_rules(const Link& link) const;
 
   const LinkTable* links_;
   std::map<unsigned, std::vector<QueueingDiscipline>> disciplines_;
+  /// The device of the user-space datapath of Open vSwitch, or null.
+  const Link* switch_ = nullptr;
   std::vector<NetfilterChain> device_chains_;
+  /// Those of the ip and inet families that a forwarded packet passes.
+  std::vector<NetfilterChain> ip_chains_;
+  /// Empty until an interface without a bridge needs it.
+  mutable std::optional<Result<ForwardingRules>> forwarding_rules_;
   /// Empty on a host without an IFB device.
   std::set<std::string> redirecting_tables_;
   std::size_t own_chain_count_ = 0;
   bool has_bridge_chains_ = false;
-  bool has_ip_chains_ = false;
+  bool has_legacy_ip_rules_ = false;
   bool bridges_call_iptables_ = false;
   bool has_ifb_device_ = false;
 };

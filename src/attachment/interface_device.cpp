@@ -76,6 +76,7 @@ void InterfaceDevice::start_fast_path() {
        .gateway = &port_->get_gateway(),
        .watch_index = binding_->watch_index,
        .device_id = binding_->device_id,
+       .applied_rules = binding_->applied_rules,
        .may_forward = may_forward_,
        .reply_deadline = reply_deadline_});
 }
@@ -93,7 +94,7 @@ std::optional<DeviceStatus> InterfaceDevice::get_status() const {
   return DeviceStatus{.identity = *binding_,
                       .is_closed = binding_->is_tap_closed,
                       .is_behind_switch = binding_->is_behind_switch,
-                      .needs_bridge_entry = is_own_tap_};
+                      .needs_bridge_entry = is_own_tap_ || binding_->is_routed};
 }
 
 bool InterfaceDevice::take_station_change() {

@@ -330,8 +330,9 @@ Result<Binding> InterfaceReconciler::plan_binding(InterfaceState& state, const L
     guest.record_interface(*link);
   }
   const fastpath::PinDirectory* pins = guest_watcher_ ? &guest_watcher_->get_pins() : nullptr;
-  const InterfacePolicy current_policy =
+  InterfacePolicy current_policy =
       policy.query_interface(*link, pins, vlan_filters_.get_program_id());
+  current_policy.has_switch_rules |= policy.is_switch_stopped() && state.policy.has_switch_rules;
   const MonotonicTime current_time = get_monotonic_time();
   if (merge_policies(std::exchange(state.observed_policy, current_policy), current_policy) !=
       current_policy) {
@@ -340,6 +341,8 @@ Result<Binding> InterfaceReconciler::plan_binding(InterfaceState& state, const L
   state.policy = current_time < state.policy_expiry_time
                      ? merge_policies(state.policy, current_policy)
                      : current_policy;
+  const InterfaceType type = get_interface_type(vm, *link);
+  BLOCKNAT_RETURN_IF_ERROR(check_policy(type, state.policy, link->name));
   const Link& guest_link = find_guest_link(vm, link->index, links);
   BLOCKNAT_RETURN_IF_ERROR(
       check_guest_shapers(vm, guest_link, links, policy, pins, vlan_filters_.get_program_id()));
@@ -350,18 +353,19 @@ Result<Binding> InterfaceReconciler::plan_binding(InterfaceState& state, const L
   }
   binding.is_behind_switch = has_hidden_switch(vm, guest_link);
   if (guest_watcher_ && state.watch_error.empty()) {
-    binding.watch_index =
-        guest_watcher_->confirm_guest(guest_link, find_bridged_tap(vm, *link), binding.device_id);
+    binding.watch_index = guest_watcher_->confirm_guest(
+        guest_link, find_bridged_tap(vm, *link), binding.device_id, get_rule_kinds(current_policy));
   }
   if (binding.watch_index == 0) {
     BLOCKNAT_RETURN_IF_ERROR(check_unwatched_guest(vm, guest_link));
   }
-  binding.path =
-      select_packet_path(get_interface_type(vm, *link), state.policy, policy.has_ifb_device());
+  binding.path = select_packet_path(type, state.policy, policy.has_ifb_device());
   if (is_own_tap(vm) && link->master_index == 0) {
     binding.path = PacketPath::UserSpace;  // No watch notices that the TAP joins a bridge.
   }
   binding.may_redirect_to_peer = binding.path == PacketPath::Direct && link->has_remote_peer;
+  binding.applied_rules = get_applied_rules(type, binding.path, state.policy);
+  binding.is_routed = type == InterfaceType::Standalone && state.policy.has_forwarding_rules;
   return binding;
 }
 
@@ -390,8 +394,7 @@ void InterfaceReconciler::reject_shared_interfaces(Plan& plan, const LinkTable& 
 
 void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& links,
                                                const HostPolicy& policy) {
-  GatewayPorts::VmAddresses addresses;
-  std::set<unsigned> released_indexes;
+  GatewayPorts::PortRequests requests;
   for (const auto& [vm_id, binding] : plan) {
     const InterfaceState& state = vms_.at(vm_id);
     if (!binding) {
@@ -401,16 +404,18 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
       return previous && previous->interface_id == binding->interface_id &&
              previous->port_index != binding->interface_index;
     };
-    if (binding->path == PacketPath::GatewayPort || has_gateway_port(state.binding)) {
-      addresses[binding->interface_index] = Ipv4Address(state.vm->address());
-    } else if (has_gateway_port(state.applied_binding)) {
-      // The packet thread sends through the port until it has the VM's new one.
-      addresses[binding->interface_index] = Ipv4Address(state.vm->address());
-      released_indexes.insert(binding->interface_index);
+    const bool uses_port =
+        binding->path == PacketPath::GatewayPort || has_gateway_port(state.binding);
+    // The packet thread sends through a released port until it has the VM's new one.
+    if (uses_port || has_gateway_port(state.applied_binding)) {
+      requests[binding->interface_index] = {
+          .vm_address = Ipv4Address(state.vm->address()),
+          .is_released = !uses_port,
+          .is_routed = binding->is_routed,
+          .guest_mac_address = get_guest(*state.vm).guest_mac_address};
     }
   }
-  const GatewayPorts::PortIndexes ports =
-      gateway_ports_.reconcile_ports(addresses, released_indexes, links, policy);
+  const GatewayPorts::PortIndexes ports = gateway_ports_.reconcile_ports(requests, links, policy);
   for (auto& [vm_id, binding] : plan) {
     if (!binding || binding->path != PacketPath::GatewayPort) {
       continue;
@@ -419,7 +424,7 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
     const InterfaceState& state = vms_.at(vm_id);
     if (port_index.value_or(0) != 0) {
       binding->port_index = *port_index;
-    } else if (binding->bridge_index == 0) {
+    } else if (binding->bridge_index == 0 && !binding->is_routed) {
       binding->path = PacketPath::UserSpace;
     } else if (!port_index) {
       binding = make_error("cannot apply the host's rules to interface {}: {}",
@@ -428,6 +433,8 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
       binding = state.binding;
     } else if (keeps_guest(state, *binding)) {
       binding->path = PacketPath::Transmit;  // The VM has flows from before a restart.
+      binding->applied_rules = 0;
+      binding->is_routed = false;
     } else {
       binding = make_forwarding_error(*state.vm);
     }

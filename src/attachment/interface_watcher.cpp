@@ -4,6 +4,7 @@
 #include <linux/rtnetlink.h>
 #include <spdlog/spdlog.h>
 
+#include "attachment/guard.h"
 #include "io/background_cpus.h"
 #include "io/clock.h"
 #include "io/device/netlink.h"
@@ -16,8 +17,10 @@ namespace {
 /// and ebtables.
 constexpr Duration kPollInterval = 5s;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kGuardRetryInterval = 1min;
 /// Limits the passes, and their use of the RTNL lock, under a stream of notifications.
 constexpr Duration kMinPassGap = 5ms;
+constexpr std::uint32_t kIpv4SettingsGroup = 1U << (RTNLGRP_IPV4_NETCONF - 1U);
 
 /// Reads the neighbor notifications. Returns true if a bridge may have lost an entry that keeps it
 /// from flooding a VM's frames. Unlike the entries that age, those are local or static.
@@ -35,28 +38,29 @@ bool read_bridge_entry_loss(int descriptor) {
 
 InterfaceWatcher::InterfaceWatcher(const ReconcilerOptions& options,
                                    std::function<void(ReconcileResult)> on_result)
-    : on_result_(std::move(on_result)), thread_([this, options] {
+    : on_result_(std::move(on_result)),
+      guest_watcher_(options.guest_watcher),
+      thread_([this, options] {
         move_to_background_cpus();
         reconciler_.emplace(guests_.emplace(loop_, options.data_directory / "guests"),
                             options.underlay_address, options.vm_mtu, options.guest_watcher);
-        subscribe(RTMGRP_LINK | RTMGRP_TC, NETLINK_ROUTE);
+        subscribe(RTMGRP_LINK | RTMGRP_TC | RTMGRP_IPV4_RULE | kIpv4SettingsGroup, NETLINK_ROUTE);
         subscribe(RTMGRP_NEIGH, NETLINK_ROUTE, [this](int descriptor) {
           return read_bridge_entry_loss(descriptor) || reconciler_.value().has_disarmed_watch();
         });
         subscribe(1U << (NFNLGRP_NFTABLES - 1U), NETLINK_NETFILTER);
-        if (options.guest_watcher) {
-          if (const Status status =
-                  options.guest_watcher->watch_veth_peers(subscribe(RTMGRP_LINK, NETLINK_ROUTE));
-              !status) {
-            spdlog::warn("replies can follow a veth's peer to another namespace: {}",
-                         status.error().message);
-          }
+        if (guest_watcher_) {
+          guest_watcher_->start_listener(loop_, [this] { schedule_pass(); });
         }
         loop_.run();
       }) {}
 
 InterfaceWatcher::~InterfaceWatcher() {
   loop_.post([this] { loop_.stop(); });
+  thread_.join();
+  if (guest_watcher_) {
+    guest_watcher_->reset_listener();
+  }
 }
 
 void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> on_pass,
@@ -71,12 +75,12 @@ void InterfaceWatcher::set_requests(VmRequests requests, std::function<void()> o
   });
 }
 
-int InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
-                                const std::function<bool(int)>& needs_pass) {
+void InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
+                                 const std::function<bool(int)>& needs_pass) {
   Result<FileDescriptor> socket = open_routing_notifications(groups, protocol);
   if (!socket) {
     spdlog::warn("{}; changes are found by polling", socket.error().message);
-    return -1;
+    return;
   }
   const int descriptor = socket->get();
   Subscription& subscription = subscriptions_.emplace_back();
@@ -89,7 +93,6 @@ int InterfaceWatcher::subscribe(std::uint32_t groups, int protocol,
       schedule_pass();
     }
   });
-  return descriptor;
 }
 
 void InterfaceWatcher::schedule_pass() {
@@ -99,7 +102,18 @@ void InterfaceWatcher::schedule_pass() {
   }
 }
 
+void InterfaceWatcher::supervise_guard() {
+  if (!guest_watcher_ || get_monotonic_time() < guard_retry_time_) {
+    return;
+  }
+  if (const Status status = ensure_guard(*guest_watcher_); !status) {
+    spdlog::warn("the fast path will stop when the agent exits: {}", status.error().message);
+    guard_retry_time_ = get_monotonic_time() + kGuardRetryInterval;
+  }
+}
+
 void InterfaceWatcher::run_pass() {
+  supervise_guard();
   ReconcileResult result = reconciler_.value().reconcile_interfaces();
   const Duration delay = result.needs_retry ? kRetryInterval : kPollInterval;
   const bool is_complete = result.is_complete;

@@ -41,13 +41,15 @@ class InterfaceWatcher {
   };
 
   /// `needs_pass` reads the notifications from its argument. If it is empty, each starts a pass.
-  /// Returns the socket's descriptor, or -1.
-  int subscribe(std::uint32_t groups, int protocol,
-                const std::function<bool(int)>& needs_pass = {});
+  void subscribe(std::uint32_t groups, int protocol,
+                 const std::function<bool(int)>& needs_pass = {});
   void schedule_pass();
+  void supervise_guard();
   void run_pass();
 
   std::function<void(ReconcileResult)> on_result_;
+  std::shared_ptr<fastpath::GuestWatcher> guest_watcher_;
+  MonotonicTime guard_retry_time_;
   EventLoop loop_;
   std::optional<GuestStore> guests_;
   std::optional<InterfaceReconciler> reconciler_;

@@ -33,6 +33,10 @@ struct Binding : DeviceIdentity {
   /// The interface that the NAT uses: the VM's, or its gateway port.
   unsigned port_index = 0;
   PacketPath path = PacketPath::UserSpace;
+  /// See get_applied_rules.
+  fastpath::RuleKinds applied_rules = 0;
+  /// The host routes between the VM's interface and its gateway port, to one MAC address.
+  bool is_routed = false;
   unsigned mtu = 0;
   bool may_redirect_to_peer = false;
 

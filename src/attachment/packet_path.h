@@ -42,6 +42,9 @@ constexpr PacketPath select_packet_path(InterfaceType type, const InterfacePolic
     // The VM's frames leave through this device, and the fast path takes them before its qdisc.
     return policy.has_egress_rules ? PacketPath::UserSpace : PacketPath::Direct;
   }
+  if (policy.has_forwarding_rules) {
+    return PacketPath::GatewayPort;
+  }
   if (type == InterfaceType::Standalone && policy.has_ingress_filters && has_ifb_device) {
     // Frames that return from an IFB skip the chain that forwards them to the gateway port.
     return PacketPath::UserSpace;
@@ -50,6 +53,46 @@ constexpr PacketPath select_packet_path(InterfaceType type, const InterfacePolic
     return PacketPath::GatewayPort;
   }
   return policy.has_egress_rules ? PacketPath::Transmit : PacketPath::Direct;
+}
+
+/// Returns the rules that the fast path passes on `path`, which was selected for `policy`. A kind
+/// that cannot concern an interface of `type` counts as applied, so that it interrupts nothing.
+constexpr fastpath::RuleKinds get_applied_rules(InterfaceType type, PacketPath path,
+                                                const InterfacePolicy& policy) {
+  using namespace fastpath;
+  if (type == InterfaceType::OwnTap) {
+    return kAllRuleKinds & ~kEgressRules;
+  }
+  RuleKinds kinds = kIfbRedirects | (type == InterfaceType::BridgePort ? kForwardingRules : 0);
+  if (path != PacketPath::Direct) {
+    kinds |= kEgressRules;
+  }
+  if (path == PacketPath::GatewayPort) {
+    kinds |= kIngressFilters | kDeviceChains |
+             (type == InterfaceType::BridgePort ? kBridgeRules : 0) |
+             (policy.has_forwarding_rules ? kForwardingRules : 0);
+  }
+  return kinds;
+}
+
+/// Fails if no path applies all of `policy` to the interface `name`.
+inline Status check_policy(InterfaceType type, const InterfacePolicy& policy,
+                           std::string_view name) {
+  if (type != InterfaceType::OwnTap && policy.has_switch_rules) {
+    return make_error(
+        "interface {} is a port of Open vSwitch, whose rules NAT traffic would bypass; declare a "
+        "tap: interface, and add that to the switch",
+        name);
+  }
+  if (type == InterfaceType::Standalone && policy.has_forwarding_rules &&
+      policy.has_ingress_filters && policy.has_ifb_redirects) {
+    return make_error(
+        "interface {} has a filter that can redirect to an IFB, after which NAT traffic would "
+        "bypass "
+        "the host's forwarding rules; use a policer, or put the interface on a bridge",
+        name);
+  }
+  return {};
 }
 
 }  // namespace blocknat::attachment

@@ -25,6 +25,7 @@ blocknat_add_library(fastpath SUBDIRECTORIES agent border
 target_include_directories(blocknat_fastpath PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 blocknat_add_bpf_program(agent)
 blocknat_add_bpf_program(border)
+blocknat_add_bpf_program(change_filter)
 blocknat_add_bpf_program(dispatch)
 blocknat_add_bpf_program(guest_watch)
 blocknat_add_bpf_program(index_dispatch)

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "fastpath/agent/border_routes.h"
 #include "fastpath/attachments.h"
+#include "fastpath/bpf/host_watch.h"
 #include "fastpath/bpf_object.h"
 #include "io/device/ethernet.h"
 
@@ -32,6 +33,8 @@ struct VmAttachment {
   /// See VmPort.
   std::uint32_t watch_index = 0;
   std::uint64_t device_id = 0;
+  /// See HostWatch.
+  RuleKinds applied_rules = 0;
   /// If it is false, the programs leave all of the VM's packets to the daemon.
   bool may_forward = true;
   /// After this time, they leave the VM's replies to the daemon.

@@ -1,7 +1,7 @@
 #include "fastpath/agent/agent_map_set.h"
 
 #include "fastpath/agent/pinned_regions.h"
-#include "fastpath/bpf/guest_watch.h"
+#include "fastpath/bpf/host_watch.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -34,6 +34,7 @@ Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
        define_hash<std::uint32_t, bool>(kMaxDirectAddressCount)},
       {"vm_ports", &AgentMapSet::vm_ports, define_array<VmPort>(kMaxVmCount)},
       {"guest_watches", &AgentMapSet::guest_watches, define_array<GuestWatch>(kMaxGuestWatchCount)},
+      {"host_watch", &AgentMapSet::host_watch, define_array<HostWatch>(1)},
       {"interface_owners", &AgentMapSet::interface_owners,
        define_hash<std::uint32_t, std::uint32_t>(2 * kMaxVmCount)},
       {"lease_owners", &AgentMapSet::lease_owners,

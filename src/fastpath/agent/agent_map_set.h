@@ -22,6 +22,7 @@ struct AgentMapSet {
   BpfMap direct_addresses;
   BpfMap vm_ports;
   BpfMap guest_watches;
+  BpfMap host_watch;
   BpfMap interface_owners;
   BpfMap lease_owners;
   BpfMap vm_states;

@@ -1,18 +1,15 @@
 #include "fastpath/agent/guest_watcher.h"
 
 #include <bpf/bpf.h>
-#include <linux/neighbour.h>
-#include <linux/rtnetlink.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 
-#include "io/device/routing_request.h"
+#include "io/device/guest_label.h"
 #include "io/device/virtual_links.h"
 #include "io/entropy.h"
-#include "io/file.h"
-#include "io/socket.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -21,40 +18,23 @@ alignas(8) constexpr std::uint8_t kObjectFile[] = {
 #include "guest_watch_program.o.inc"
 };
 
-/// 192.0.0.8, the IPv4 dummy address of RFC 7600, to which nothing sends.
-constexpr std::uint32_t kNeighborAddress = 0xc0000008;
-
 /// Every release removes the pins with this prefix when it discards the flows.
 std::string get_pin_name(const char* name) {
   return std::string(AgentMapSet::kPinPrefix) + name;
 }
 
-Status check_neighbor_eviction(const Link& tap) {
-  for (const std::string& scope : {std::string("all"), tap.name}) {
-    if (read_file(fmt::format("/proc/sys/net/ipv4/conf/{}/arp_evict_nocarrier", scope))
-            .value_or("") == "0\n") {
-      return make_error("net.ipv4.conf.{}.arp_evict_nocarrier is 0", scope);
-    }
+/// Returns true if `destination` had other values.
+bool store_interface(WatchedInterface& destination, const WatchedInterface& interface) {
+  static_assert(std::has_unique_object_representations_v<WatchedInterface>);
+  if (std::memcmp(&destination, &interface, sizeof interface) == 0) {
+    return false;
   }
-  return {};
-}
-
-/// No ARP message changes either kind of entry, and the garbage collector skips both. Only a
-/// permanent one outlasts the carrier.
-Status add_neighbor_entry(const Link& link, bool is_permanent, std::uint32_t port_id) {
-  RoutingRequest request(
-      RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE | NLM_F_REPLACE,
-      ndmsg{.ndm_family = AF_INET,
-            .ndm_ifindex = static_cast<int>(link.index),
-            .ndm_state = static_cast<std::uint16_t>(is_permanent ? NUD_PERMANENT : NUD_NOARP),
-            .ndm_flags = static_cast<std::uint8_t>(is_permanent ? 0 : NTF_EXT_LEARNED)});
-  const MacAddress mac_address{};
-  mnl_attr_put_u32(request.get_message(), NDA_DST, convert_byte_order(kNeighborAddress));
-  mnl_attr_put(request.get_message(), NDA_LLADDR, mac_address.size(), mac_address.data());
-  if (!request.bind_socket(port_id) || !request.execute()) {
-    return make_system_error("cannot add a neighbor entry to interface {}", link.name);
-  }
-  return {};
+  flow::store_shared(destination.veth_key, interface.veth_key);
+  flow::store_shared(destination.carrier_loss_count, interface.carrier_loss_count);
+  flow::store_shared(destination.is_persistent_tap, interface.is_persistent_tap);
+  flow::store_shared(destination.tap_index, interface.tap_index);
+  flow::store_shared(destination.vm_interface_index, interface.vm_interface_index);
+  return true;
 }
 
 /// Returns the address of the port's static forwarding entry. No station has it.
@@ -80,8 +60,10 @@ Result<FileDescriptor> attach_to_tracepoint(int program_descriptor, const char* 
 
 GuestWatcher::GuestWatcher(PinDirectory pins, const AgentMapSet& maps)
     : pins_(std::move(pins)),
-      watch_map_(maps.guest_watches),
-      watches_(watch_map_.get_elements<GuestWatch>()) {}
+      maps_{maps.guest_watches, maps.host_watch},
+      watches_(maps_.get_watches()) {
+  maps_.disarm_unless_observed();  // The packet thread trusts the watches of inherited ports.
+}
 
 Status GuestWatcher::ensure_programs() {
   if (!programs_) {
@@ -90,22 +72,12 @@ Status GuestWatcher::ensure_programs() {
   return *programs_ ? Status() : tl::make_unexpected(programs_->error());
 }
 
-Status GuestWatcher::watch_veth_peers(int link_socket) {
-  BLOCKNAT_RETURN_IF_ERROR(ensure_programs());
-  BpfObject& programs = programs_.value().value();
-  if (!set_socket_option(link_socket, SOL_SOCKET, SO_ATTACH_BPF,
-                         programs.get_program_descriptor("watch_veth_peers")) ||
-      !set_socket_option(link_socket, SOL_NETLINK, NETLINK_LISTEN_ALL_NSID, 1)) {
-    return make_system_error("cannot filter the link notifications of other namespaces");
-  }
-  veth_keys_ = programs.get_array<std::uint64_t>("veth_keys");
-  return {};
+void GuestWatcher::start_listener(EventLoop& loop, const std::function<void()>& on_change) {
+  listener_ = ChangeListener::start(loop, maps_, Listener::Agent, on_change);
 }
 
 Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const Link* own_tap) {
-  if (is_guest_tap) {
-    BLOCKNAT_RETURN_IF_ERROR(check_neighbor_eviction(link));
-  }
+  BLOCKNAT_RETURN_IF_ERROR(listener_);
   const std::uint32_t watch_index = ensure_watch(link.index);
   if (watch_index == 0) {
     return make_error("the limit of {} watched interfaces is reached", watches_.size() - 1);
@@ -118,14 +90,17 @@ Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const 
       bridge_index = 0;
     }
   }
-  bool is_new_peer = false;
-  if (!veth_keys_.empty()) {
-    const std::uint64_t key = link.peer_index != 0 ? make_veth_key(link.index, link.peer_index) : 0;
-    is_new_peer = veth_keys_[watch_index] != key;
-    flow::store_shared(veth_keys_[watch_index], key);
-  }
+  HostWatch& host = maps_.get_host();
+  const bool has_changed = store_interface(
+      host.interfaces[watch_index],
+      {.veth_key = link.peer_index != 0 ? make_veth_key(link.index, link.peer_index) : 0,
+       .vm_interface_index = own_tap != nullptr ? own_tap->index : link.index,
+       .tap_index = is_guest_tap ? link.index : 0,
+       .carrier_loss_count = is_guest_tap ? link.carrier_loss_count : 0,
+       .is_persistent_tap = is_guest_tap && link.is_persistent});
+  previous_rule_states_[watch_index] = flow::load_shared(host.rule_states[watch_index]);
   if (is_armed(watch_index) && covers_bridge(watches_[watch_index], own_tap)) {
-    return is_new_peer;
+    return has_changed;
   }
   bridge_index = 0;
   BLOCKNAT_RETURN_IF_ERROR(ensure_programs());
@@ -133,7 +108,8 @@ Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const 
   const std::uint32_t port_id = static_cast<std::uint32_t>(generate_nonce()) | 1U << 31U;
   GuestWatchRequest& request = (*programs_)->get_array<GuestWatchRequest>("watch_request").front();
   flow::store_shared(request, GuestWatchRequest{port_id, watch_index});
-  const Status status = add_neighbor_entry(link, !is_guest_tap, port_id);
+  // No ARP message, garbage collection or `ip neigh flush all` removes a permanent entry.
+  const Status status = add_permanent_neighbor(link.index, kWatchNeighborAddress, {}, port_id);
   flow::store_shared(request, GuestWatchRequest{});
   BLOCKNAT_RETURN_IF_ERROR(status);
   if (own_tap != nullptr) {
@@ -189,10 +165,12 @@ const WriteGate* GuestWatcher::open_write_gate(std::uint32_t watch_index, std::u
 }
 
 std::uint32_t GuestWatcher::confirm_guest(const Link& link, const Link* own_tap,
-                                          std::uint64_t device_id) {
+                                          std::uint64_t device_id, RuleKinds rule_kinds) {
   const std::uint32_t watch_index = ensure_watch(link.index);
+  store_rule_kinds(maps_.get_host().rule_states[watch_index], previous_rule_states_[watch_index],
+                   rule_kinds);
   std::uint64_t& shared_id = watches_[watch_index].device_id;
-  // Linux announces nothing about a link that is down, so a TAP's entry would outlast a close.
+  // Linux announces nothing about a link that is down, so a TAP's watch would outlast a close.
   if (const std::uint64_t current_id = flow::load_shared(shared_id);
       (link.is_up || link.kind != "tun") && current_id != GuestWatch::kDisarmed &&
       current_id != device_id && covers_bridge(watches_[watch_index], own_tap)) {
@@ -208,6 +186,7 @@ void GuestWatcher::prune_watches(const LinkTable& links) {
     if (watch.interface_index != 0 && links.find_by_index(watch.interface_index) == nullptr) {
       flow::store_shared(watch.device_id, GuestWatch::kDisarmed);
       flow::store_shared(watch.interface_index, 0);
+      store_interface(maps_.get_host().interfaces[&watch - watches_.data()], {});
     }
   }
 }
@@ -229,8 +208,9 @@ Result<BpfObject> GuestWatcher::attach_programs() {
       neighbors, BpfMap::open_or_create(pins_, get_pin_name("watch_neighbors"),
                                         {BPF_MAP_TYPE_HASH, sizeof(std::uint64_t),
                                          sizeof(std::uint32_t), 2 * kMaxGuestWatchCount}));
-  const std::map<std::string, int> descriptors{{"guest_watches", watch_map_.get_descriptor()},
-                                               {"watch_neighbors", neighbors.get_descriptor()}};
+  const std::map<std::string, int> descriptors{
+      {"guest_watches", maps_.guest_watches.get_descriptor()},
+      {"watch_neighbors", neighbors.get_descriptor()}};
   BLOCKNAT_ASSIGN_OR_RETURN(programs, BpfObject::load(kObjectFile, {}, descriptors));
   BLOCKNAT_ASSIGN_OR_RETURN(disarming_link,
                             attach_to_tracepoint(programs.get_program_descriptor("disarm_watch"),

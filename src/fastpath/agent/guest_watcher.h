@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "fastpath/agent/agent_map_set.h"
-#include "fastpath/bpf/guest_watch.h"
+#include "fastpath/agent/change_listener.h"
 #include "fastpath/bpf_object.h"
 #include "io/device/device_port.h"
 #include "io/device/links.h"
@@ -16,34 +16,38 @@ namespace blocknat::fastpath {
 /// daemon runs.
 ///
 /// Each watched interface gets a neighbor entry. Linux removes it when the interface is deleted,
-/// leaves the namespace, is set down or changes its address. It removes a TAP's also when its
-/// process closes it. A pinned tracepoint program then disarms the interface's GuestWatch.
+/// leaves the namespace, is set down or changes its address. A pinned tracepoint program then
+/// disarms the interface's GuestWatch.
 ///
 /// A guest's port behind a TAP of the agent is also watched through their bridge. Both get a static
 /// forwarding entry, which Linux deletes when the port leaves the bridge.
 ///
-/// The peer of a veth is watched through a socket's filter, and so only while this process exists.
+/// A ChangeListener watches the close of a TAP, the peer of a veth, and the host's rules.
 ///
 /// Only has_guest and open_write_gate may be called from a second thread. The others may block.
 class GuestWatcher {
  public:
   GuestWatcher(PinDirectory pins, const AgentMapSet& maps);
 
-  /// Makes a veth's watch disarm when its peer changes its namespace, which also makes
-  /// `link_socket` readable. That socket is for RTMGRP_LINK. Call this before arm_watch.
-  Status watch_veth_peers(int link_socket);
-  /// Returns true if the watch of `link` was disarmed or had another peer: the caller must then
-  /// query the link again before confirm_guest. `is_guest_tap` selects whether a loss of the
-  /// carrier disarms it. `own_tap` is the agent's TAP on the bridge of `link`, which may be `link`
-  /// itself, or null.
+  /// Starts the agent's ChangeListener, without which arm_watch fails. See ChangeListener::start.
+  void start_listener(EventLoop& loop, const std::function<void()>& on_change);
+  /// Ends the listener, after its thread has ended and before its `loop` is destroyed.
+  void reset_listener() { listener_ = make_error("the agent is stopping"); }
+  /// Returns true if the watch of `link` was disarmed or had another peer or process: the caller
+  /// must then query the link again before confirm_guest. `is_guest_tap` selects whether a loss of
+  /// the carrier disarms it. `own_tap` is the agent's TAP on the bridge of `link`, which may be
+  /// `link` itself, or null.
   Result<bool> arm_watch(const Link& link, bool is_guest_tap, const Link* own_tap);
   /// Stores `device_id`, which identifies the guest at the query of `link`, if the watch is still
-  /// armed. Returns the watch's index, or 0 if `link` has none.
-  std::uint32_t confirm_guest(const Link& link, const Link* own_tap, std::uint64_t device_id);
+  /// armed. Stores the `rule_kinds` of the VM's interface, whose query must follow arm_watch.
+  /// Returns the watch's index, or 0 if `link` has none.
+  std::uint32_t confirm_guest(const Link& link, const Link* own_tap, std::uint64_t device_id,
+                              RuleKinds rule_kinds);
   /// Frees the watches of the interfaces that `links` lacks.
   void prune_watches(const LinkTable& links);
 
   const PinDirectory& get_pins() const { return pins_; }
+  const WatchMaps& get_maps() const { return maps_; }
   bool is_armed(std::uint32_t watch_index) const {
     return !has_guest(watch_index, GuestWatch::kDisarmed);
   }
@@ -64,10 +68,11 @@ class GuestWatcher {
   Status register_bridge(const Link& guest_port, const Link& own_tap, std::uint32_t watch_index);
 
   PinDirectory pins_;
-  BpfMap watch_map_;
+  WatchMaps maps_;
   std::span<GuestWatch> watches_;
-  /// Empty unless watch_veth_peers has succeeded. It is indexed like `watches_`.
-  std::span<std::uint64_t> veth_keys_;
+  Result<std::unique_ptr<ChangeListener>> listener_ = make_error("the listener has not started");
+  /// Each watch's RuleState at its last arm_watch, by the watch's index.
+  std::map<std::uint32_t, RuleState> previous_rule_states_;
   /// Empty until ensure_programs.
   std::optional<Result<BpfObject>> programs_;
   FileDescriptor arming_link_;

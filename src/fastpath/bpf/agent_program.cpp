@@ -5,7 +5,7 @@
 #include "fastpath/bpf/bridge_port.h"
 #include "fastpath/bpf/control_frames.h"
 #include "fastpath/bpf/guest_checksum.h"
-#include "fastpath/bpf/guest_watch.h"
+#include "fastpath/bpf/host_watch.h"
 #include "fastpath/bpf/packet_order.h"
 #include "fastpath/bpf/packet_rewrite.h"
 #include "fastpath/bpf/replies.h"
@@ -23,6 +23,7 @@ BLOCKNAT_SHARED_MAP(vm_ports, uint32_t, VmPort);
 BLOCKNAT_SHARED_MAP(interface_owners, uint32_t, uint32_t);
 BLOCKNAT_SHARED_MAP(lease_owners, uint64_t, LeaseOwners);
 BLOCKNAT_SHARED_MAP(guest_watches, uint32_t, GuestWatch);
+BLOCKNAT_SHARED_MAP(host_watch, uint32_t, HostWatch);
 
 namespace {
 
@@ -48,13 +49,17 @@ bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {
          find_element(borders, address.raw) != nullptr;
 }
 
-/// Returns false if another guest may be behind the port's interface index (P1).
-bool has_watched_guest(const VmPort& port) {
+/// Returns false if another guest may be behind the port's interface index (P1), or if the port's
+/// path may bypass a rule of the host.
+bool has_watched_guest(const VmPort& port, uint32_t vm_index) {
   if (port.watch_index == 0) {
     return true;
   }
   const GuestWatch* watch = find_element(guest_watches, port.watch_index);
-  return watch != nullptr && flow::load_shared(watch->device_id) == port.device_id;
+  const HostWatch* host = find_element(host_watch, 0);
+  return watch != nullptr && flow::load_shared(watch->device_id) == port.device_id &&
+         host != nullptr &&
+         may_forward(*host, make_opaque(vm_index), make_opaque(port.watch_index));
 }
 
 /// Returns the port at `vm_index`, after copying it to `state`, or null unless it is enabled.
@@ -66,7 +71,8 @@ const VmPort* load_port(uint32_t vm_index, PacketState& state) {
   }
   state.port_version = flow::load_shared(port->version);
   state.interface = port->interface;
-  return state.port_version % 2 != 0 && port->has_other_guest == 0 && has_watched_guest(*port)
+  return state.port_version % 2 != 0 && port->has_other_guest == 0 &&
+                 has_watched_guest(*port, vm_index)
              ? port
              : nullptr;
 }
@@ -435,7 +441,7 @@ int refuse_unknown_guest(__sk_buff& buffer, uint32_t vm_index, PacketState& stat
   VmInterface& interface = state.interface;
   if (settings == nullptr || port == nullptr || interface.interface_index != buffer.ifindex ||
       !is_same_mac_address(interface.ethernet.destination, {}) || port->watch_index == 0 ||
-      !has_watched_guest(*port) || read_clock() <= settings->daemon_deadline_ns) {
+      !has_watched_guest(*port, vm_index) || read_clock() <= settings->daemon_deadline_ns) {
     return kContinue;
   }
   const bool is_ipv4 = prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders));

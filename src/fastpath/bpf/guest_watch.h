@@ -29,6 +29,12 @@ struct GuestWatch {
   uint32_t bridge_index;
 };
 
+/// `state` is GuestWatch::kDisarmed or GuestWatch::kArmed.
+inline void set_watch_state(GuestWatch& watch, uint64_t state) {
+  flow::store_shared(watch.device_id, state);
+  flow::replace_shared(watch.write_gate, GuestWatch::kGateOpen, GuestWatch::kGateClosed);
+}
+
 /// Identifies the veth of a watch by the interface indexes of both ends. It is not 0.
 constexpr uint64_t make_veth_key(uint32_t interface_index, uint32_t peer_index) {
   return uint64_t{interface_index} << 32U | peer_index;

@@ -1,8 +1,6 @@
 // The programs of GuestWatcher. They use the kernel address of a neighbor entry or a bridge only as
 // a key, and read no kernel memory.
 
-#include <linux/rtnetlink.h>
-
 #include "fastpath/bpf/guest_watch.h"
 #include "fastpath/bpf/kernel.h"
 
@@ -14,8 +12,6 @@ BLOCKNAT_SHARED_MAP(guest_watches, uint32_t, GuestWatch);
 BLOCKNAT_SHARED_MAP(watch_neighbors, uint64_t, uint32_t);
 BLOCKNAT_BPF_MAP(watch_request, BPF_MAP_TYPE_ARRAY, GuestWatchRequest, 1, BPF_F_MMAPABLE);
 BLOCKNAT_BPF_MAP(bridge_request, BPF_MAP_TYPE_ARRAY, BridgeWatchRequest, 1, BPF_F_MMAPABLE);
-// The result of make_veth_key for each watch, or 0.
-BLOCKNAT_BPF_MAP(veth_keys, BPF_MAP_TYPE_ARRAY, uint64_t, kMaxGuestWatchCount, BPF_F_MMAPABLE);
 
 namespace {
 
@@ -28,22 +24,9 @@ struct NeighborUpdateArguments {
   uint64_t port_id;
 };
 
-struct LinkMessage {
-  nlmsghdr header;
-  ifinfomsg body;
-};
-
-struct IntegerAttribute {
-  nlattr header;
-  uint32_t value;
-};
-
-constexpr uint32_t kMaxLinkAttributeCount = 256;
-
 void set_watch_state(uint32_t watch_index, uint64_t state) {
   if (GuestWatch* watch = find_element(guest_watches, watch_index)) {
-    flow::store_shared(watch->device_id, state);
-    flow::replace_shared(watch->write_gate, GuestWatch::kGateOpen, GuestWatch::kGateClosed);
+    fastpath::set_watch_state(*watch, state);
   }
 }
 
@@ -70,49 +53,7 @@ bool is_kernel_worker() {
   return name[0] == __builtin_bit_cast(uint64_t, kNamePrefix);
 }
 
-/// Returns the value of a link message's attribute, or 0 without one.
-uint32_t load_link_attribute(__sk_buff* message, uint16_t type) {
-  uint32_t offset = sizeof(LinkMessage);
-  uint32_t value = 0;
-  repeat_until(kMaxLinkAttributeCount, [&](uint32_t /*index*/) {
-    IntegerAttribute attribute{};
-    if (call_helper<BPF_FUNC_skb_load_bytes>(message, offset, &attribute, sizeof attribute) != 0) {
-      return true;
-    }
-    if (attribute.header.nla_type == type) {
-      value = attribute.value;
-      return true;
-    }
-    offset += NLA_ALIGN(attribute.header.nla_len);
-    return false;
-  });
-  return value;
-}
-
 }  // namespace
-
-/// The filter of a socket for the link notifications of all namespaces. It runs in the thread that
-/// moves an interface, before that has arrived. Returns the number of bytes to accept.
-extern "C" [[gnu::section("socket")]] uint32_t watch_veth_peers(__sk_buff* context) {
-  LinkMessage message{};
-  if (call_helper<BPF_FUNC_skb_load_bytes>(context, 0, &message, sizeof message) != 0 ||
-      message.header.nlmsg_type != RTM_DELLINK ||
-      load_link_attribute(context, IFLA_NEW_IFINDEX) == 0) {
-    return 0;
-  }
-  const uint64_t key =
-      make_veth_key(load_link_attribute(context, IFLA_LINK), message.body.ifi_index);
-  uint32_t accepted_size = 0;
-  repeat_until(kMaxGuestWatchCount, [&](uint32_t watch_index) {
-    if (const uint64_t* watched_key = find_element(veth_keys, watch_index);
-        watched_key != nullptr && flow::load_shared(*watched_key) == key) {
-      set_watch_state(watch_index, GuestWatch::kDisarmed);
-      accepted_size = sizeof message;
-    }
-    return false;
-  });
-  return accepted_size;
-}
 
 /// Runs when a neighbor entry of any network namespace is added or changed.
 extern "C" [[gnu::section("raw_tp")]] int arm_watch(const NeighborUpdateArguments* arguments) {

@@ -1,10 +1,7 @@
 #include "io/device/guest_label.h"
 
-#include <linux/rtnetlink.h>
-
 #include <algorithm>
 
-#include "io/device/routing_request.h"
 #include "io/device/virtual_links.h"
 
 namespace blocknat {
@@ -35,10 +32,7 @@ Status check_only_guest(const Link& link, std::string_view guest_id) {
 }
 
 Status delete_watch_entry(const Link& link) {
-  RoutingRequest request(RTM_DELNEIGH, NLM_F_ACK,
-                         ndmsg{.ndm_family = AF_INET, .ndm_ifindex = static_cast<int>(link.index)});
-  mnl_attr_put_u32(request.get_message(), NDA_DST, convert_byte_order(kWatchNeighborAddress));
-  if (!request.execute() && errno != ENOENT && errno != ENODEV) {
+  if (!delete_neighbor(link.index, kWatchNeighborAddress)) {
     return make_system_error("cannot stop the replies to device {}", link.name);
   }
   return {};

@@ -12,7 +12,7 @@ namespace blocknat {
 
 /// 192.0.0.8, the IPv4 dummy address of RFC 7600, to which nothing sends. The removal of a device's
 /// neighbor entry for it stops the replies to that device: see fastpath::GuestWatcher.
-inline constexpr std::uint32_t kWatchNeighborAddress = 0xc0000008;
+inline constexpr Ipv4Address kWatchNeighborAddress(192, 0, 0, 8);
 
 std::string make_guest_label(std::string_view guest_id);
 /// Returns the labels among the alternative names of `link`.

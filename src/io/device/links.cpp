@@ -46,6 +46,7 @@ Link parse_link(const nlmsghdr* message) {
             .alias = read_string(find(IFLA_IFALIAS)),
             .is_ethernet = body.ifi_type == ARPHRD_ETHER,
             .is_up = (body.ifi_flags & IFF_UP) != 0,
+            .is_promiscuous = (body.ifi_flags & IFF_PROMISC) != 0,
             .mac_address = read_value<MacAddress>(find(IFLA_ADDRESS)),
             .mtu = read_value<std::uint32_t>(find(IFLA_MTU)),
             .has_carrier = read_value<std::uint8_t>(find(IFLA_CARRIER)) != 0,
@@ -59,9 +60,10 @@ Link parse_link(const nlmsghdr* message) {
   parse_link_info(find(IFLA_LINKINFO), link);
   const nlattr* ipv4 = find_nested_attribute(find(IFLA_AF_SPEC), AF_INET);
   // The attribute is an array of the settings, whose numbers start at 1.
-  link.tag = read_value<std::array<std::uint32_t, IPV4_DEVCONF_TAG>>(
-                 find_nested_attribute(ipv4, IFLA_INET_CONF))
-                 .back();
+  const auto settings = read_value<std::array<std::uint32_t, IPV4_DEVCONF_TAG>>(
+      find_nested_attribute(ipv4, IFLA_INET_CONF));
+  link.forwards_ipv4 = settings[IPV4_DEVCONF_FORWARDING - 1] != 0;
+  link.tag = settings[IPV4_DEVCONF_TAG - 1];
   link.peer_index = link.kind == "veth" ? read_value<std::uint32_t>(find(IFLA_LINK)) : 0;
   link.has_remote_peer = link.kind == "veth" && find(IFLA_LINK_NETNSID) != nullptr;
   if (link.has_remote_peer) {

@@ -21,6 +21,10 @@ struct Link {
   std::string kind;
   bool is_ethernet = false;
   bool is_up = false;
+  /// By its own flag, as `ip link set promisc on` sets it. A bridge or a capture does not count.
+  bool is_promiscuous = false;
+  /// net.ipv4.conf.NAME.forwarding.
+  bool forwards_ipv4 = false;
   MacAddress mac_address{};
   unsigned mtu = 0;
   /// A veth whose peer is in another network namespace.

@@ -37,6 +37,10 @@ void add_chain(const nlmsghdr* message, std::vector<NetfilterChain>& chains) {
   chain.family = get_body<nfgenmsg>(message).nfgen_family;
   chain.table_name = read_string(find(NFTA_CHAIN_TABLE));
   chain.hook = read_big_endian(find_nested_attribute(hook, NFTA_HOOK_HOOKNUM));
+  chain.name = read_string(find(NFTA_CHAIN_NAME));
+  chain.priority =
+      static_cast<std::int32_t>(read_big_endian(find_nested_attribute(hook, NFTA_HOOK_PRIORITY)));
+  chain.has_drop_policy = read_big_endian(find(NFTA_CHAIN_POLICY)) != NF_ACCEPT;
   for (const nlattr* device : list_nested_attributes(find_nested_attribute(hook, NFTA_HOOK_DEVS))) {
     chain.device_names.push_back(read_string(device) +
                                  (mnl_attr_get_type(device) == kDevicePrefixAttribute ? "*" : ""));

@@ -36,7 +36,10 @@ struct NetfilterChain {
   /// An NFPROTO_* value.
   std::uint8_t family = 0;
   std::string table_name;
+  std::string name;
   std::uint32_t hook = 0;
+  std::int32_t priority = 0;
+  bool has_drop_policy = false;
   /// The interfaces of an ingress or egress hook. A name that ends in '*' is a prefix.
   std::vector<std::string> device_names;
 };

@@ -29,6 +29,16 @@ bool change_alternative_name(std::uint16_t type, unsigned interface_index,
   return request.execute();
 }
 
+RoutingRequest make_neighbor_request(std::uint16_t type, std::uint16_t flags,
+                                     unsigned interface_index, Ipv4Address address) {
+  RoutingRequest request(type, NLM_F_ACK | flags,
+                         ndmsg{.ndm_family = AF_INET,
+                               .ndm_ifindex = static_cast<int>(interface_index),
+                               .ndm_state = NUD_PERMANENT});
+  mnl_attr_put_u32(request.get_message(), NDA_DST, convert_byte_order(address.get_value()));
+  return request;
+}
+
 /// Fails harmlessly on a kernel without IPv6.
 void disable_ipv6_addresses(unsigned interface_index) {
   RoutingRequest request = make_link_request(RTM_SETLINK, interface_index);
@@ -153,20 +163,41 @@ Status restart_link(unsigned interface_index) {
   return {};
 }
 
-Status set_link_tag(unsigned interface_index, std::uint32_t tag) {
+Status set_ipv4_setting(unsigned interface_index, std::uint16_t setting, std::uint32_t value) {
   RoutingRequest request = make_link_request(RTM_SETLINK, interface_index);
   nlmsghdr* message = request.get_message();
   nlattr* families = mnl_attr_nest_start(message, IFLA_AF_SPEC);
   nlattr* ipv4 = mnl_attr_nest_start(message, AF_INET);
   nlattr* settings = mnl_attr_nest_start(message, IFLA_INET_CONF);
-  mnl_attr_put_u32(message, IPV4_DEVCONF_TAG, tag);
+  mnl_attr_put_u32(message, setting, value);
   for (nlattr* nest : {settings, ipv4, families}) {
     mnl_attr_nest_end(message, nest);
   }
   if (!request.execute()) {
-    return make_system_error("cannot set the tag of interface_index={}", interface_index);
+    return make_system_error("cannot set the IPv4 setting={} of interface_index={}", setting,
+                             interface_index);
   }
   return {};
+}
+
+Status set_link_tag(unsigned interface_index, std::uint32_t tag) {
+  return set_ipv4_setting(interface_index, IPV4_DEVCONF_TAG, tag);
+}
+
+Status add_permanent_neighbor(unsigned interface_index, Ipv4Address address,
+                              const MacAddress& mac_address, std::uint32_t port_id) {
+  RoutingRequest request =
+      make_neighbor_request(RTM_NEWNEIGH, NLM_F_CREATE | NLM_F_REPLACE, interface_index, address);
+  mnl_attr_put(request.get_message(), NDA_LLADDR, mac_address.size(), mac_address.data());
+  if (!request.bind_socket(port_id) || !request.execute()) {
+    return make_system_error("cannot add a neighbor entry to interface_index={}", interface_index);
+  }
+  return {};
+}
+
+bool delete_neighbor(unsigned interface_index, Ipv4Address address) {
+  return make_neighbor_request(RTM_DELNEIGH, /*flags=*/0, interface_index, address).execute() ||
+         errno == ENOENT || errno == ENODEV;
 }
 
 Status lock_bridge_port(unsigned port_index) {

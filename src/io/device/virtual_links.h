@@ -34,8 +34,15 @@ Status set_link_mtu(unsigned interface_index, unsigned mtu);
 Status sync_link_state(unsigned interface_index);
 /// Sets the interface down and up, which empties its qdiscs.
 Status restart_link(unsigned interface_index);
+/// Sets net.ipv4.conf.NAME.*. `setting` is an IPV4_DEVCONF_* value.
+Status set_ipv4_setting(unsigned interface_index, std::uint16_t setting, std::uint32_t value);
 /// See Link::tag.
 Status set_link_tag(unsigned interface_index, std::uint32_t tag);
+/// Adds or replaces the entry. Unless it is 0, `port_id` is that of the request's netlink socket.
+Status add_permanent_neighbor(unsigned interface_index, Ipv4Address address,
+                              const MacAddress& mac_address, std::uint32_t port_id = 0);
+/// Returns false, with `errno`, if the entry may still exist.
+bool delete_neighbor(unsigned interface_index, Ipv4Address address);
 
 /// Makes a bridge accept from the port only the source addresses of its static entries, and flood
 /// only broadcasts to it.

@@ -18,13 +18,13 @@ from attachments import (FAST_PATH_MODES, UdpFlow, declare_vm, get_link, receive
 from dev_cluster import KERNEL_VERSION, wait_until
 from guests import (AGENT_FAULTS, FIRST_MAC_ADDRESS, INTERFACE, SECOND_MAC_ADDRESS, TapFlow, VethGuest, attach_guest,
                     open_tap, receives_text, set_agent_state, wait_for_diagnosis, wait_for_fast_path)
-from known_bugs import assert_fixed, mark_known_bug
 from network_namespace import NetworkNamespace
 from released_programs import build_released_programs
 from repository import BINARY_DIRECTORY
 from tcp_pairs import SERVER_ADDRESS
 from tcx_programs import attach_redirect_program
 
+SO_SNDBUFFORCE = 32
 IFB_REDIRECTS = {
     "tc": f"""tc qdisc replace dev {INTERFACE} ingress
         tc filter add dev {INTERFACE} ingress u32 match u32 0 0 action mirred egress redirect dev shaper""",
@@ -336,16 +336,15 @@ def add_bandwidth_limit(cluster):
     cluster.run_in("host-0", *f"tc qdisc replace dev {INTERFACE} root tbf rate 80kbit burst 2kb limit 1mb".split())
 
 
-def fill_qdisc(cluster, flow):
-    """Leaves 40 s of replies in a new qdisc of INTERFACE. The agent must be paused."""
+def fill_qdisc(cluster):
+    """Leaves 40 s of the host's own frames in a new qdisc of INTERFACE."""
     add_bandwidth_limit(cluster)
-
-    def has_backlog():
-        for _ in range(100):
-            flow.server.sendto(b"queued reply".ljust(1000), flow.public_endpoint)
-        return query_qdisc_backlog(cluster) > 400_000
-
-    wait_until(has_backlog)
+    with cluster.create_socket("host-0", socket.SOCK_RAW, family=socket.AF_PACKET) as device:
+        device.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 10 << 20)
+        for _ in range(400):
+            device.sendto(bytes(Ether(src=SECOND_MAC_ADDRESS, dst=FIRST_MAC_ADDRESS) / b"queued reply").ljust(1000),
+                          (INTERFACE, 0))
+    assert query_qdisc_backlog(cluster) > 100_000
 
 
 def query_qdisc_backlog(cluster, interface=INTERFACE):
@@ -393,9 +392,8 @@ def test_tap_that_ends_with_its_process_keeps_the_nat_behind_a_qdisc(cluster):
 def test_agent_empties_the_qdisc_of_a_closed_tap(cluster):
     declare_persistent_tap(cluster)
     with open_tap(cluster) as tap:
-        flow = TapFlow(cluster, tap)
-        with set_agent_state(cluster, "paused"):
-            fill_qdisc(cluster, flow)
+        TapFlow(cluster, tap)
+        fill_qdisc(cluster)
         wait_for_qdisc_refusal(cluster)
     declare_vm(cluster, "later", "10.0.0.7", "port7")  # This waits for a pass.
 
@@ -403,19 +401,41 @@ def test_agent_empties_the_qdisc_of_a_closed_tap(cluster):
         assert not receives_text(tap, b"queued reply")
 
 
-@mark_known_bug("N106", "a qdisc that is added during a pause sends its backlog to the next process", is_race=True)
+@pytest.mark.parametrize("agent_state, device", [("paused", INTERFACE), ("dead", INTERFACE), ("dead", "shaper")])
 @on_one_path
-def test_next_process_on_the_tap_of_a_paused_agent_gets_no_reply_from_its_qdisc(cluster):
+def test_qdisc_that_is_added_without_the_agent_keeps_no_reply_for_the_next_process(cluster, agent_state, device):
+    declare_persistent_tap(cluster)
+    if device != INTERFACE:
+        cluster.run_in("host-0", "sh", "-ec", f"""ip link add shaper up type ifb
+            tc qdisc replace dev {INTERFACE} clsact
+            tc filter add dev {INTERFACE} egress u32 match u32 0 0 action mirred egress redirect dev shaper""")
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="transmit") == 1)
+    with open_tap(cluster) as first_tap:
+        flow = TapFlow(cluster, first_tap)
+
+        with set_agent_state(cluster, agent_state):
+            cluster.run_in("host-0", *f"tc qdisc add dev {device} root tbf rate 80kbit burst 2kb limit 1mb".split())
+            for _ in range(100):
+                flow.server.sendto(b"queued reply".ljust(1000), flow.public_endpoint)
+
+            # Whether a backlog survives the close depends on when Linux last handled a carrier.
+            assert not receives_text(first_tap, b"queued reply")
+            assert query_qdisc_backlog(cluster, device) < 1000
+            with reopen_tap(cluster, first_tap) as second_tap:
+                assert not receives_text(second_tap, b"queued reply")
+
+
+@on_one_path
+def test_flush_of_the_hosts_neighbors_keeps_the_replies_of_a_dead_agent(cluster):
     declare_persistent_tap(cluster)
     with open_tap(cluster) as first_tap:
         flow = TapFlow(cluster, first_tap)
 
-        with set_agent_state(cluster, "paused"):
-            fill_qdisc(cluster, flow)
+        with set_agent_state(cluster, "dead"):
+            run_ip_commands(cluster, "host-0", "neigh flush all")
+            wait_until(lambda: flow.passes_reply(first_tap))
             with reopen_tap(cluster, first_tap) as second_tap:
-                has_reply = receives_text(second_tap, b"queued reply")
-
-    assert_fixed(not has_reply, "the next process received a reply")
+                assert not flow.passes_reply(second_tap)
 
 
 def count_attachments(cluster):
@@ -531,8 +551,7 @@ def test_flows_end_when_a_veths_peer_moves_to_another_namespace(cluster, create_
                 assert_is_refused(guest)
 
 
-@pytest.mark.parametrize("agent_state", ["paused", pytest.param("dead", marks=mark_known_bug(
-    "N75", "the program of a dead agent follows a veth's peer to another namespace"))])
+@pytest.mark.parametrize("agent_state", ["paused", "dead"])
 @on_one_path
 def test_no_reply_follows_a_veths_peer_while_the_agent_is_stopped(cluster, create_guest, agent_state):
     guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
@@ -544,7 +563,7 @@ def test_no_reply_follows_a_veths_peer_while_the_agent_is_stopped(cluster, creat
         guest.take_device(namespace)
         has_reply = any(guest.captures_reply(flow) for _ in range(10))
 
-    assert_fixed(not has_reply, "the guest in the other namespace received a reply")
+    assert not has_reply
 
 
 @on_one_path
@@ -796,10 +815,9 @@ def test_agent_without_bpf_trusts_no_tap_before_it_has_listed_the_links(create_c
 
 
 @on_one_path
-def test_tap_whose_close_the_kernel_cannot_notice_has_no_fast_path(cluster):
+def test_close_of_a_tap_is_noticed_if_linux_keeps_its_neighbors(cluster):
     cluster.run_in("host-0", "sysctl", "net.ipv4.conf.default.arp_evict_nocarrier=0")
-    cluster.has_fast_path = False
-    declare_persistent_tap(cluster, guest_id="web")
+    declare_persistent_tap(cluster)
     with open_tap(cluster) as tap:
         flow = TapFlow(cluster, tap)
         cluster.run_cli("dev", "kill", "host-0")

@@ -11,112 +11,15 @@ import pytest
 from scapy.layers.inet import IP, UDP
 from scapy.layers.l2 import Dot1AD, Dot1Q, Ether
 
-from attachments import (FAST_PATH_MODES, UdpFlow, declare_vm, get_link, receive_token, run_ip_commands, start_region,
-                         wait_for_guest)
-from dev_cluster import KERNEL_VERSION, DevCluster, can_create_namespaces, wait_until
-from known_bugs import assert_fixed, mark_known_bug
+from attachments import UdpFlow, declare_vm, get_link, receive_token, run_ip_commands, wait_for_guest
+from dev_cluster import KERNEL_VERSION, wait_until
+from host_rules import (BRIDGE_RULES, INTERFACE_RULES, assert_kernel_forwards, cluster, create_vm, make_nft_command,
+                        make_tc_command, wait_for_path)
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
-VM_INDEXES = itertools.count(1)
+__all__ = ["cluster", "create_vm"]  # Fixtures.
+
 TRANSFER_SIZE = 20 << 20
-
-
-def make_nft_command(family, hook, match):
-    return (f"nft 'table {family} guard {{{{ chain filter {{{{ type filter hook {hook} priority 0; "
-            f"{match} drop; }}}}; }}}}'")
-
-
-def make_tc_command(direction, port_offset):
-    """A classic BPF filter that drops the frames with {port} at `port_offset`."""
-    return (f"tc qdisc replace dev {{interface}} clsact; tc filter add dev {{interface}} {direction} bpf da "
-            f"bytecode '4,40 0 0 {port_offset},21 0 1 {{port}},6 0 0 2,6 0 0 0'")
-
-
-REQUEST = "iifname {interface} udp dport {port}"
-REPLY = "oifname {interface} udp sport {port}"
-# Each value has the direction in which the command drops UDP to or from the server's {port}.
-INTERFACE_RULES = {
-    "netdev-ingress": ("request", make_nft_command("netdev", "ingress device {interface}", REQUEST)),
-    "netdev-egress": ("reply", make_nft_command("netdev", "egress device {interface}", "udp sport {port}")),
-    "tc-ingress": ("request", make_tc_command("ingress", 36)),
-    "tc-egress": ("reply", make_tc_command("egress", 34)),
-}
-BRIDGE_RULES = {
-    "bridge-prerouting": ("request", make_nft_command("bridge", "prerouting", REQUEST)),
-    "bridge-forward-request": ("request", make_nft_command("bridge", "forward", REQUEST)),
-    "bridge-forward-reply": ("reply", make_nft_command("bridge", "forward", REPLY)),
-    # The next three have the form of libvirt's nwfilter rules.
-    "ebtables-request": ("request", "ebtables -t nat -A PREROUTING -i {interface} -p IPv4 --ip-proto udp "
-                                    "--ip-dport {port} -j DROP"),
-    "ebtables-reply": ("reply", "ebtables -t nat -A POSTROUTING -o {interface} -p IPv4 --ip-proto udp "
-                                "--ip-sport {port} -j DROP"),
-    "iptables-physdev": ("reply", "sysctl -w net.bridge.bridge-nf-call-iptables=1; iptables -A FORWARD -m physdev "
-                                  "--physdev-is-bridged --physdev-out {interface} -p udp --sport {port} -j DROP"),
-    "inet-table-named-blocknat": ("request", "sysctl -w net.bridge.bridge-nf-call-iptables=1; " + make_nft_command(
-        "inet", "forward", "udp dport {port}").replace("guard", "blocknat")),
-}
-
-
-@pytest.fixture(scope="module", params=FAST_PATH_MODES)
-def cluster(request, tmp_path_factory):
-    if not can_create_namespaces():
-        pytest.skip("creating network namespaces requires root")
-    started = start_region(DevCluster(tmp_path_factory.mktemp("dev")), request.param)
-    yield started
-    started.print_logs()
-    started.stop()
-
-
-class Vm:
-    def __init__(self, cluster, bridge=None, address=None, gateway="shop", scheme=""):
-        index = next(VM_INDEXES)
-        self.cluster = cluster
-        self.name = f"vm-{index}"
-        self.interface = f"port{index}"
-        self.address = address or f"10.0.0.{index}"
-        declare_vm(cluster, self.name, self.address, scheme + self.interface, gateway=gateway)
-        wait_until(lambda: get_link(cluster, "host-0", self.interface))
-        if bridge:
-            run_ip_commands(cluster, "host-0", f"link set {self.interface} master {bridge}")
-        wait_for_guest(cluster, self.name)
-
-    def run_on_host(self, script, **values):
-        return self.cluster.run_in("host-0", "sh", "-ec", script.format(interface=self.interface, **values)).stdout
-
-
-@pytest.fixture
-def create_vm(cluster):
-    """Returns Vm's constructor. The test has the bridge br0, and leaves no VM or rule."""
-    vms = []
-
-    def create(*arguments, **options):
-        vms.append(Vm(cluster, *arguments, **options))
-        return vms[-1]
-
-    run_ip_commands(cluster, "host-0", "link add br0 up type bridge")
-    yield create
-    for vm in vms:
-        cluster.run_cli("delete", "--yes", "vms", vm.name)
-    wait_until(lambda: "bngw" not in cluster.run_in("host-0", "ip", "link").stdout, description="no gateway port")
-    cluster.run_in("host-0", "sh", "-c", "nft flush ruleset; ip link delete br0; ip link delete shaper", check=False)
-
-
-def wait_for_path(cluster, path, vm_count=1):
-    wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path=path) == vm_count,
-               description=f"{vm_count} VMs on path={path}")
-
-
-def assert_kernel_forwards(cluster, flow):
-    def read_counts():
-        return [cluster.get_metric("host-0", "blocknat_fast_path_packets_total", direction=direction)
-                for direction in ("outbound", "inbound")]
-
-    def is_in_kernel():
-        initial_counts = read_counts()
-        return flow.passes_both() and all(map(float.__gt__, read_counts(), initial_counts))
-
-    if cluster.has_fast_path:
-        wait_until(is_in_kernel)
 
 
 @pytest.mark.parametrize("bridge, direction, command", [
@@ -398,18 +301,3 @@ def test_flush_of_a_bridges_entries_floods_no_request(cluster, create_vm):
     with pytest.raises(BlockingIOError):
         while True:
             assert b"private" not in capture.recv(100)
-
-
-@mark_known_bug("W35", "the fast path ignores a rule that is added while the agent is dead")
-@pytest.mark.parametrize("cluster", FAST_PATH_MODES[:1], indirect=True)
-def test_rule_that_is_added_while_the_agent_is_dead_applies(cluster, create_vm):
-    vm = create_vm()
-    flow = UdpFlow.open(cluster, vm.name)
-    assert_kernel_forwards(cluster, flow)
-
-    cluster.run_cli("dev", "kill", "host-0")
-    try:
-        vm.run_on_host(INTERFACE_RULES["netdev-ingress"][1], port=flow.server_port)
-        assert_fixed(not flow.passes_request(timeout=10), "a denied request reached the server")
-    finally:
-        cluster.run_cli("dev", "start", "host-0")

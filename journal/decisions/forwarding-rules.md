@@ -1,0 +1,53 @@
+# Forwarding rules for VMs without a bridge
+
+Fixes N242, N243 and N260.
+
+**Problem.** `iifname vnet0 tcp dport 25 drop` in a `forward` chain is how an operator filters a routed guest. NAT traffic
+never entered the host's IP stack, so the rule matched nothing. A tester, a model, found 19 of 22 forms of rule bypassed that a NAT of
+nftables obeys.
+
+| Option | Result |
+| --- | --- |
+| Refuse the VM | Any host with Docker or libvirt has such chains. |
+| A private bridge with `br_netfilter`, or a VRF | The rules would see that device's name instead of the VM's interface. |
+| Evaluate the rules in the agent | Sets, connection tracking and extensions would have to be copied. |
+| **The host routes between the interface and its gateway port** | Chosen. The NAT's end of the pair is unchanged, so both packet paths work. |
+
+Only the last was built.
+
+## What routing breaks
+
+| Problem | Solution |
+| --- | --- |
+| It replaces a request's source MAC address, which identifies the guest. | The mark carries a hash of it, and a dynamic map restores it at the port's egress. |
+| A reply needs a neighbor entry, and ARP could resolve another station. | A permanent entry for the known guest. A new guest's packets wait one pass for it. |
+| With forwarding on, a guest could reach the underlay, where the tunnel is not authenticated. | A blackhole routing rule and an nftables rule each prevent that, so a flush of either is harmless. |
+| A host may already route between its VMs. | Only packets for the gateway's MAC address get the mark that selects the agent's table. |
+| The host may route the VM's address to another guest. | The port's packets never reach the main table, and may leave only through the VM's interface. |
+
+Failed attempts:
+
+- Carrying the address itself in the mark and the priority. nft 1.0.6 refuses to write a mark to a raw payload.
+- `ether saddr set` in an egress chain. nft 1.0.6 adds a test of the input interface's type, which never holds there.
+- Requiring the mark in the port's routing rule too. `rp_filter` looks up the reverse route without it, and dropped every request.
+
+## Which VMs move
+
+Routing costs the direct path, and puts the VM's flows into connection tracking if the host uses that. `ForwardingRules`
+therefore follows the jumps from each base chain, and skips a rule that requires another interface, or that only counts,
+accepts or masquerades. Anything that it does not understand concerns every VM, as do more than 4,096 rules in a family, and
+any legacy rule in those chains. The rules of libvirt's default network move no VM. Docker's policy `DROP` stops them all, as
+it would behind any other router, until the operator accepts the ports.
+
+With `br_netfilter`, `-i` and `-o` match the bridge, so the manual's remedy needs `physdev` (N260). A test runs the manual's commands.
+
+## Open vSwitch
+
+In user space it reads a port through a packet socket, and the port has no master. The agent cannot put itself behind those
+rules, so it refuses the VM (N243). The evidence is the datapath's device `ovs-netdev`, and the port's own promiscuous flag,
+which a bridge or a capture does not set. Asking OVSDB was rejected, because its socket can be anywhere.
+
+A stopped switch clears the flags, the port's first. The first version lost the evidence in that order, and attached the VM.
+A refusal now lasts until the switch runs again without the port. An agent that starts while the switch is stopped cannot know.
+
+**Tests.** `tests/cluster/hosts/test_forwarding_rules.py`, `test_open_vswitch.py` and `tests/attachment/forwarding_rules_test.cpp`.

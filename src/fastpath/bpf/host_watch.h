@@ -1,0 +1,90 @@
+#pragma once
+
+// What the programs know of the host's rules, and who keeps that knowledge current. It is pinned,
+// like the maps of agent_maps.h. Freestanding.
+
+#include "fastpath/bpf/agent_maps.h"
+#include "fastpath/bpf/guest_watch.h"
+
+namespace blocknat::fastpath {
+
+/// A set of the following bits. Each stands for a member of attachment::InterfacePolicy.
+using RuleKinds = uint8_t;
+inline constexpr RuleKinds kIngressFilters = 0x01;
+inline constexpr RuleKinds kDeviceChains = 0x02;
+inline constexpr RuleKinds kEgressRules = 0x04;
+inline constexpr RuleKinds kBridgeRules = 0x08;
+inline constexpr RuleKinds kForwardingRules = 0x10;
+inline constexpr RuleKinds kSwitchRules = 0x20;
+inline constexpr RuleKinds kIfbRedirects = 0x40;
+inline constexpr RuleKinds kAllRuleKinds = 0x7f;
+
+/// The low byte has the RuleKinds that an interface may have. The other bytes count the changes, so
+/// that a compare-and-swap fails if one follows the query whose result it stores.
+using RuleState = uint32_t;
+inline constexpr RuleState kRuleChangeUnit = 0x100;
+
+/// The names of the agent's nftables tables: in the bridge and netdev families, and in ip.
+inline constexpr char kLinkTableName[] = "blocknat";
+inline constexpr char kIpTableName[] = "blocknat_gateway";
+
+/// Selects the notifications that concern a GuestWatch.
+struct WatchedInterface {
+  /// The result of make_veth_key, or 0.
+  uint64_t veth_key;
+  /// The VM's interface, or 0 if the watch is unused.
+  uint32_t vm_interface_index;
+  /// The TAP that the guest's process holds, or 0.
+  uint32_t tap_index;
+  /// Of that TAP. It loses its carrier when the process closes it.
+  uint32_t carrier_loss_count;
+  uint32_t is_persistent_tap;
+};
+
+/// The processes that each have a ChangeListener.
+enum class Listener : uint32_t { Agent, Guard };
+
+struct alignas(8) ListenerWords {
+  /// By Listener. Each is a robust futex, whose thread ID Linux erases when that thread ends.
+  uint32_t words[2];
+};
+
+inline constexpr uint32_t kThreadIdMask = 0x3fffffff;
+
+constexpr bool has_listener(ListenerWords listeners) {
+  return ((listeners.words[0] | listeners.words[1]) & kThreadIdMask) != 0;
+}
+
+struct HostWatch {
+  ListenerWords listeners;
+  /// Identifies the program file of the guard.
+  uint64_t guard_program_id;
+  /// The rules that the path of each VmPort applies.
+  RuleKinds applied_rules[kMaxVmCount];
+  /// Both are indexed like the GuestWatches.
+  RuleState rule_states[kMaxGuestWatchCount];
+  WatchedInterface interfaces[kMaxGuestWatchCount];
+};
+
+/// Returns true if the port at `vm_index` applies every rule that the interface of `watch_index`
+/// may have. Without a listener, any rule may have been added, and the guest may have changed (P1).
+inline bool may_forward(const HostWatch& host, uint64_t vm_index, uint64_t watch_index) {
+  return has_listener(flow::load_shared(host.listeners)) &&
+         (flow::load_shared(host.rule_states[watch_index % kMaxGuestWatchCount]) &
+          ~flow::load_shared(host.applied_rules[vm_index % kMaxVmCount]) & kAllRuleKinds) == 0;
+}
+
+/// Makes a RuleState include `kinds`, also if a query is in progress.
+inline void add_rule_kinds(RuleState& state, RuleKinds kinds) {
+  flow::add_shared(state, kRuleChangeUnit);
+  __sync_fetch_and_or(&state, RuleState{kinds});
+}
+
+/// Stores the `kinds` that a query has found. `previous_state` was loaded before that query.
+inline void store_rule_kinds(RuleState& state, RuleState previous_state, RuleKinds kinds) {
+  if (!flow::replace_shared(state, previous_state, (previous_state & -kRuleChangeUnit) | kinds)) {
+    __sync_fetch_and_or(&state, RuleState{kinds});
+  }
+}
+
+}  // namespace blocknat::fastpath
