@@ -31,6 +31,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Failing closed without the agent](decisions/absent-agent.md): socket filters stop a VM at a change, and a guard process keeps them alive.
 - [Forwarding rules](decisions/forwarding-rules.md): the host routes an unbridged VM's packets, so that its IP firewall sees them.
 - [Guest identity](decisions/guest-identity.md): an alternative interface name binds a VM to its guest.
+- [Guest IDs](decisions/guest-ids.md): the orchestrator labels each device, and a guest behind a switch must answer ARP.
 
 ### Agent
 

@@ -78,6 +78,8 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
                 configuration_.translator.vm_mtu},
                {.on_packets = std::bind_front(&AgentDaemon::handle_device_packets, this),
                 .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this),
+                .request_confirmation =
+                    [this](VmId vm_id) { call_core(&AgentCore::request_report, vm_id); },
                 .save_owners =
                     [this](const proto::FlowOwners& owners) {
                       if (memory_) {

@@ -89,6 +89,11 @@ class AgentDaemon final : private AgentEnvironment {
   }
   void attach_device(const proto::Vm& vm) override { devices_.attach_device(vm); }
   void update_device(const proto::Vm& vm) override { devices_.update_device(vm); }
+  void prepare_detach(VmId vm_id) override { devices_.prepare_detach(vm_id); }
+  void exchange_resets(const proto::DiagnosticsRequest& request,
+                       proto::DiagnosticsResponse& response) override {
+    devices_.exchange_resets(request, response);
+  }
   void detach_device(VmId vm_id) override { devices_.detach_device(vm_id); }
   std::string get_device_error(VmId vm_id) const override { return devices_.get_error(vm_id); }
   std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const override {

@@ -60,6 +60,9 @@ class HostNode final : public Node, agent::AgentEnvironment {
   std::optional<MonotonicTime> find_undeclared_request_time(VmId /*vm_id*/) const override {
     return std::nullopt;
   }
+  void prepare_detach(VmId /*vm_id*/) override {}
+  void exchange_resets(const proto::DiagnosticsRequest& /*request*/,
+                       proto::DiagnosticsResponse& /*response*/) override {}
   bool is_opening_devices() const override { return false; }
   void flush_devices() override {}
   std::uint64_t query_tunnel_loss_count() const override { return 0; }

@@ -55,6 +55,15 @@ void AgentCore::handle_device_loss(VmId vm_id, MonotonicTime current_time) {
   finish_event(current_time);
 }
 
+void AgentCore::request_report(VmId vm_id, MonotonicTime current_time) {
+  begin_event(current_time);
+  if (const PortOwner* owner = ports_.find_owner(get_device_port(vm_id))) {
+    hosts_[owner->host_index]->request_report();
+    run_host(owner->host_index, current_time);
+  }
+  finish_event(current_time);
+}
+
 void AgentCore::handle_kernel_signal(HostIndex host_index, MonotonicTime current_time) {
   begin_event(current_time);
   hosts_[host_index]->get_translator().poll_signals(current_time);

@@ -83,6 +83,8 @@ class AgentCore {
 
   /// Ends the VM's flows: a new interface with the same name may belong to another guest.
   void handle_device_loss(VmId vm_id, MonotonicTime current_time);
+  /// Makes the VM's host report now, so that a controller answers.
+  void request_report(VmId vm_id, MonotonicTime current_time);
 
   /// See the methods of Translator. A successor does not inherit these packets.
   bool has_pending_packets() const;

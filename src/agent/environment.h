@@ -55,6 +55,11 @@ class DeviceBackend {
   virtual void attach_device(const proto::Vm& vm) = 0;
   /// Applies a change of an attached VM that keeps its attachment ID.
   virtual void update_device(const proto::Vm& vm) = 0;
+  /// The packets that the VM gets from now until detach_device end its connections.
+  virtual void prepare_detach(VmId vm_id) = 0;
+  /// Answers the fields of `request` that concern GuestResets.
+  virtual void exchange_resets(const proto::DiagnosticsRequest& request,
+                               proto::DiagnosticsResponse& response) = 0;
   /// Sends the packets queued for the VM, then closes its interface.
   virtual void detach_device(VmId vm_id) = 0;
   /// Returns why the VM's interface carries no packets, or an empty string.

@@ -80,6 +80,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   MonotonicTime get_next_deadline() const;
 
   void reset_vm(VmId vm_id, MonotonicTime current_time) { vms_.reset_vm(vm_id, current_time); }
+  void request_report() { scheduler_.request_immediate_report(); }
 
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override {
     if (!services_.border_selector.send_packet(probe_.host_id, lease_id, packet)) {

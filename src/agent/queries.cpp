@@ -167,6 +167,7 @@ proto::DiagnosticsResponse answer_query(const HostAgent& host,
   for (const Ipv4Address address : host.get_addresses().list_dropped_addresses()) {
     response.add_dropped_addresses(address.get_value());
   }
+  host.get_services().environment.exchange_resets(request, response);
   *response.mutable_reload() = host.get_services().environment.request_reload(request.reload_id());
   return response;
 }

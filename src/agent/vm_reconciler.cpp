@@ -89,6 +89,7 @@ void VmReconciler::retry_attachments(MonotonicTime current_time) {
 void VmReconciler::reset_vm(VmId vm_id, MonotonicTime current_time) {
   const auto entry = attachments_.find(vm_id);
   if (entry != attachments_.end() && entry->second.error.empty()) {
+    translator_.reset_remaining_connections(vm_id);
     translator_.remove_vm(vm_id, current_time);
     const Status status = add_to_translator(entry->second, current_time);
     entry->second.error = status ? "" : status.error().message;
@@ -116,7 +117,8 @@ void VmReconciler::remove_undeclared_vms(const proto::HostConfig& config,
   std::set<VmId> declared_ids;
   for (const proto::Vm& vm : config.vms()) {
     const Attachment* attachment = find_attachment(VmId(vm.attachment_id()));
-    if (attachment != nullptr && get_identity(attachment->vm) == get_identity(vm)) {
+    if (attachment != nullptr && get_identity(attachment->vm) == get_identity(vm) &&
+        (attachment->vm.guest_id().empty() || attachment->vm.guest_id() == vm.guest_id())) {
       declared_ids.emplace(vm.attachment_id());
     }
   }
@@ -126,6 +128,7 @@ void VmReconciler::remove_undeclared_vms(const proto::HostConfig& config,
       ++entry;
       continue;
     }
+    environment_.prepare_detach(vm_id);
     translator_.reset_remaining_connections(vm_id);
     translator_.remove_vm(vm_id, current_time);
     removed_vms_[vm_id] = attachment.vm;

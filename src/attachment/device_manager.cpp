@@ -49,6 +49,7 @@ GuestPort::Handlers DeviceManager::make_guest_handlers(VmId vm_id) {
   return {.on_packets = std::bind_front(handlers_.on_packets, vm_id),
           .end_flows = std::bind_front(handlers_.on_loss, vm_id),
           .save_owner = [this] { save_owners(); },
+          .request_confirmation = std::bind_front(handlers_.request_confirmation, vm_id),
           .schedule_request = [this](Duration delay) { schedule_requests(delay); }};
 }
 
@@ -120,9 +121,28 @@ void DeviceManager::update_device(const proto::Vm& vm) {
   }
 }
 
+void DeviceManager::prepare_detach(VmId vm_id) {
+  if (Attachment* attachment = find_attachment(vm_id)) {
+    attachment->is_detaching = true;
+  }
+}
+
+void DeviceManager::exchange_resets(const proto::DiagnosticsRequest& request,
+                                    proto::DiagnosticsResponse& response) {
+  if (const VmId vm_id(request.departed_vm_id());
+      vm_id.is_valid() && find_attachment(vm_id) == nullptr) {
+    *response.mutable_departed_resets() = departed_resets_.get_resets(vm_id);
+  }
+  if (Attachment* attachment = find_attachment(VmId(request.moved_vm_id()))) {
+    attachment->guest.add_moved_resets(request.moved_resets());
+    response.set_has_accepted_resets(true);
+  }
+}
+
 void DeviceManager::detach_device(VmId vm_id) {
   if (Attachment* attachment = find_attachment(vm_id)) {
     detached_guests_[attachment->request.vm->uid()] = attachment->guest.get_last_mac_address();
+    departed_resets_.add_resets(vm_id, attachment->guest.get_resets(), get_monotonic_time());
     flush_packets();
     attachment->device.close_port();
     attachments_.erase(vm_id);
@@ -155,6 +175,10 @@ bool DeviceManager::has_deferred_packets() const {
 
 void DeviceManager::queue_packet(VmId vm_id, std::span<const std::uint8_t> packet) {
   Attachment* attachment = find_attachment(vm_id);
+  // A guest that is paused for its migration never reads its previous device.
+  if (attachment != nullptr && (attachment->is_detaching || attachment->guest.is_ending_flows())) {
+    attachment->guest.keep_reset(packet);
+  }
   if (attachment == nullptr || attachment->guest.is_ending_flows()) {
     ++counters_.closed_count;
     return;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "attachment/departed_resets.h"
 #include "attachment/guest_port.h"
 #include "attachment/interface_device.h"
 #include "attachment/interface_watcher.h"
@@ -19,8 +20,11 @@ class DeviceManager {
  public:
   struct Handlers {
     std::function<void(VmId, Packets)> on_packets;
-    /// The guest that owned the VM's flows is gone. Packets sent during the call are dropped.
+    /// The guest that owned the VM's flows is gone. Of the packets that are sent during the call,
+    /// only resets are kept, for that guest.
     std::function<void(VmId)> on_loss;
+    /// The VM's guest waits for confirm_declarations.
+    std::function<void(VmId)> request_confirmation;
     /// Stores its argument with the flows, before it returns.
     std::function<void(const proto::FlowOwners&)> save_owners;
     /// See InterfaceContext.
@@ -43,10 +47,13 @@ class DeviceManager {
   /// Records that a controller has just shown the declared VMs to be current.
   void confirm_declarations();
 
-  /// These five invoke neither on_packets nor on_loss.
+  /// These invoke neither on_packets nor on_loss. See agent::DeviceBackend.
   void attach_device(const proto::Vm& vm);
   /// Applies the `additional_prefixes` and the first `guest_id` of an attached VM.
   void update_device(const proto::Vm& vm);
+  void prepare_detach(VmId vm_id);
+  void exchange_resets(const proto::DiagnosticsRequest& request,
+                       proto::DiagnosticsResponse& response);
   void detach_device(VmId vm_id);
   void queue_packet(VmId vm_id, std::span<const std::uint8_t> packet);
   void flush_packets();
@@ -87,6 +94,7 @@ class DeviceManager {
     std::vector<std::span<std::uint8_t>> send_queue;
     bool is_initial = false;
     bool has_update = false;
+    bool is_detaching = false;
     /// Set while InterfaceUpdate::awaits_gateway_port is.
     std::optional<MonotonicTime> gateway_port_deadline;
   };
@@ -129,6 +137,7 @@ class DeviceManager {
   bool has_unsaved_owner_ = false;
   /// The guests of the VMs that were detached since the last requests, by the VM's UID.
   std::map<std::uint64_t, MacAddress> detached_guests_;
+  DepartedResets departed_resets_;
   PacketArena send_arena_;
   std::vector<Attachment*> attachments_with_packets_;
   MonotonicTime request_time_ = kNoDeadline;

@@ -85,6 +85,7 @@ GuestActions GuestIdentity::handle_device_change(const DeviceChange& change,
   }
   configure_gateway(*gateway, current_time);
   if (needs_confirmation() && !device.is_closed) {
+    actions.requests_confirmation = true;
     if (confirmation_time_ >= current_time - kMaxConfirmationAge) {
       confirmation_deadline_ = current_time + kMaxConfirmationWait;
     }

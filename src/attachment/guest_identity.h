@@ -102,6 +102,7 @@ struct GuestActions {
   bool discards_queue = false;
   bool ends_flows = false;
   std::optional<ArpFrame> arp_frame;
+  bool requests_confirmation = false;
   /// Send the VM's request to the reconciler, after at most this long.
   std::optional<Duration> request_delay;
 };
@@ -155,6 +156,7 @@ class GuestIdentity {
   bool is_checking_closed_device() const { return closed_device_check_.is_pending(); }
   /// Empty until the first change of the device, unless it is inherited.
   std::optional<FlowOwner> get_owner() const;
+  GuestEvidence get_evidence() const { return evidence_; }
   /// Zero if it is unknown.
   const MacAddress& get_mac_address() const { return owner_.mac_address; }
   const std::optional<std::vector<MacAddress>>& get_alternative_addresses() const {

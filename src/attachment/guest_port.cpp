@@ -15,6 +15,11 @@ constexpr std::size_t kMaxDeferredReplyCount = 1024;
 /// A bridge can take 1 s to forward on a TAP that was opened again.
 constexpr int kAnnouncementCount = 10;
 constexpr Duration kAnnouncementInterval = 250ms;
+/// A TAP queues 1,000 frames.
+constexpr int kResetBatchSize = 128;
+constexpr Duration kResetBatchInterval = 10ms;
+constexpr Duration kMinResetQueryInterval = 250ms;
+constexpr Duration kMaxResetQueryInterval = 4s;
 
 std::vector<std::span<std::uint8_t>> view_packets(std::vector<std::vector<std::uint8_t>>& copies) {
   return {copies.begin(), copies.end()};
@@ -35,6 +40,7 @@ GuestPort::GuestPort(EventLoop& loop, VmDevice& device, GuestIdentity identity, 
       handlers_(std::move(handlers)),
       counters_(counters),
       saved_owner_(identity_.get_owner()),
+      reset_timer_(loop, [this] { send_resets(); }),
       identity_timer_(loop, [this] { handle_timeout(); }),
       deferral_timer_(loop, [this] { apply_state(); }),
       announcement_timer_(loop, [this] { send_announcement(); }),
@@ -68,6 +74,7 @@ void GuestPort::handle_device_change(const DeviceChange& change, bool has_new_qu
   if (has_new_queue) {
     send_announcement();
   }
+  start_resets();
 }
 
 void GuestPort::handle_confirmation() {
@@ -112,6 +119,9 @@ void GuestPort::perform_actions(const GuestActions& actions) {
   if (actions.arp_frame) {
     device_.send_arp_frame(*actions.arp_frame);
   }
+  if (actions.requests_confirmation) {
+    handlers_.request_confirmation();
+  }
   if (actions.request_delay) {
     handlers_.schedule_request(*actions.request_delay);
   }
@@ -127,6 +137,9 @@ void GuestPort::apply_state() {
   if (!deferred_replies_.empty() && permissions.replies != Verdict::Defer) {
     PacketCopies replies = std::exchange(deferred_replies_, {});
     send_packets(view_packets(replies));
+  }
+  if (reset_query_interval_ != 0s && is_guest_present()) {
+    start_resets();
   }
   is_reading_ = permissions.may_read && deferred_requests_.empty();
   identity_timer_.set_deadline(identity_.get_next_deadline());
@@ -145,6 +158,7 @@ void GuestPort::end_flows() {
   is_ending_flows_ = true;
   handlers_.end_flows();
   is_ending_flows_ = false;
+  start_resets();
 }
 
 void GuestPort::check_station() {
@@ -269,6 +283,53 @@ void GuestPort::send_announcement() {
     device_.send_arp_frame(gateway->make_announcement(announced_mac_address_));
     announcement_timer_.set_timeout(kAnnouncementInterval);
   }
+}
+
+void GuestPort::keep_reset(std::span<const std::uint8_t> packet) {
+  if (identity_.get_evidence() == GuestEvidence::Label) {
+    resets_.add_packet(packet, MacAddress{});
+  } else if (saved_owner_ && saved_owner_->mac_address != MacAddress{}) {
+    resets_.add_packet(packet, saved_owner_->mac_address);
+  }
+}
+
+void GuestPort::add_moved_resets(const proto::GuestResets& resets) {
+  resets_.add_moved_resets(resets);
+  start_resets();
+}
+
+bool GuestPort::is_guest_present() {
+  return identity_.get_state(get_monotonic_time()) == GuestState::Accepted &&
+         identity_.get_accepted_device_id() != 0 && device_.has_same_guest();
+}
+
+void GuestPort::start_resets() {
+  reset_query_interval_ = 0s;
+  if (resets_.has_deliverable_resets()) {
+    reset_timer_.set_timeout(0s);
+  }
+}
+
+// A guest with only idle connections sends nothing by itself.
+void GuestPort::send_resets() {
+  const EthernetGateway* gateway = device_.find_gateway();
+  if (gateway == nullptr || !resets_.has_deliverable_resets()) {
+    return;
+  }
+  if (is_guest_present()) {
+    PacketCopies packets = resets_.take_packets(identity_.get_mac_address(), kResetBatchSize);
+    send_packets(view_packets(packets));
+    reset_timer_.set_timeout(kResetBatchInterval);
+    return;
+  }
+  ArpFrame query = gateway->make_guest_query();
+  if (const MacAddress mac_address = resets_.get_mac_address(); mac_address != MacAddress{}) {
+    query.ethernet.destination = mac_address;
+  }
+  device_.send_arp_frame(query);
+  reset_query_interval_ =
+      std::clamp(2 * reset_query_interval_, kMinResetQueryInterval, kMaxResetQueryInterval);
+  reset_timer_.set_timeout(reset_query_interval_);
 }
 
 MacAddress GuestPort::get_last_mac_address() const {

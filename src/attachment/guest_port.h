@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "attachment/guest_identity.h"
+#include "attachment/reset_queue.h"
 #include "attachment/vm_device.h"
 #include "io/event_loop.h"
 
@@ -19,6 +20,7 @@ class GuestPort {
     /// get_saved_owner has changed.
     std::function<void()> save_owner;
     /// See GuestActions.
+    std::function<void()> request_confirmation;
     std::function<void(Duration)> schedule_request;
   };
 
@@ -46,6 +48,12 @@ class GuestPort {
   /// address. That changes with the VM's address.
   void announce_gateway(const MacAddress& mac_address);
 
+  /// These three pass to the ResetQueue, which is sent once its guest is heard. `packet` is for the
+  /// guest of get_saved_owner.
+  void keep_reset(std::span<const std::uint8_t> packet);
+  void add_moved_resets(const proto::GuestResets& resets);
+  const proto::GuestResets& get_resets() const { return resets_.get_resets(); }
+
   const GuestIdentity& get_identity() const { return identity_; }
   /// Returns the owner of the VM's flows, to be stored with them.
   const std::optional<FlowOwner>& get_saved_owner() const { return saved_owner_; }
@@ -66,6 +74,9 @@ class GuestPort {
   void end_flows();
   void handle_timeout();
   void send_announcement();
+  bool is_guest_present();
+  void start_resets();
+  void send_resets();
   Verdict get_request_verdict();
   void submit_packets(Packets packets, Verdict verdict);
   void refuse_packets(Packets packets);
@@ -85,6 +96,10 @@ class GuestPort {
   PacketCopies deferred_replies_;
   MacAddress announced_mac_address_{};
   int announcement_count_ = 0;
+  ResetQueue resets_;
+  /// Between the ARP requests to the guest of `resets_`, or 0 unless that is being looked for.
+  Duration reset_query_interval_{};
+  Timer reset_timer_;
   Timer identity_timer_;
   Timer deferral_timer_;
   Timer announcement_timer_;

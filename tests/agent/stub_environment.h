@@ -22,6 +22,9 @@ class StubEnvironment : public AgentEnvironment {
   std::optional<MonotonicTime> find_undeclared_request_time(VmId /*vm_id*/) const override {
     return std::nullopt;
   }
+  void prepare_detach(VmId /*vm_id*/) override {}
+  void exchange_resets(const proto::DiagnosticsRequest& /*request*/,
+                       proto::DiagnosticsResponse& /*response*/) override {}
   bool is_opening_devices() const override { return false; }
   void send_to_device(VmId /*vm_id*/, std::span<const std::uint8_t> /*packet*/) override {}
   void flush_devices() override {}

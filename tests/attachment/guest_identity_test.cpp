@@ -96,6 +96,7 @@ TEST(GuestIdentityTest, LabeledGuestNeedsNoPinSaveOrConfirmation) {
   const GuestActions actions = guest.change_device({}, /*has_lost_guest=*/true);
 
   EXPECT_TRUE(actions.ends_flows);
+  EXPECT_FALSE(actions.requests_confirmation);
   EXPECT_FALSE(guest.send_packet(kSecondAddress).drops_batch);
   EXPECT_EQ(guest.get_state(), GuestState::Accepted);
   EXPECT_EQ(guest.request_count, 0);
@@ -182,7 +183,7 @@ TEST(GuestIdentityTest, SuccessorNeedsAnAnswerThatFollowsItsDevice) {
     }
     guest.identity.handle_confirmation(guest.time);
 
-    guest.change_device({}, /*has_lost_guest=*/true);
+    EXPECT_TRUE(guest.change_device({}, /*has_lost_guest=*/true).requests_confirmation);
     EXPECT_FALSE(get_permissions(guest.get_state()).may_read);
     guest.run_for(GuestIdentity::kMaxConfirmationWait);
     EXPECT_TRUE(get_permissions(guest.get_state()).may_read);

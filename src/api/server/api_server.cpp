@@ -4,6 +4,7 @@
 
 #include "api/changes/change_encoding.h"
 #include "api/headers.h"
+#include "api/reset_relay.h"
 #include "api/server/routes.h"
 #include "api/status/cluster_metrics.h"
 #include "history/history_recorder.h"
@@ -141,6 +142,7 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
   }
 
   ApiContext context_;
+  ResetRelay reset_relay_{context_.loop, context_.control_plane};
   history::HistoryRecorder recorder_;
   Timer readiness_timer_{context_.loop, [this] { poll_readiness(); }};
   Router router_;

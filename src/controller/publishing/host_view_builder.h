@@ -37,8 +37,7 @@ class HostViewBuilder {
   bool record_demand(HostId host_id, const proto::BlockDemand& demand, MonotonicTime current_time);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
-  /// If `agent_features` lacks VmPolicy, the VMs that are suspended or have denied destinations are
-  /// omitted.
+  /// If `agent_features` lacks GuestIds, the VMs that have a `guest_id` are omitted.
   bool build_update(const proto::Host& host, std::uint64_t agent_features, AgentBaseline& baseline,
                     proto::AgentUpdate& update);
 
