@@ -49,6 +49,9 @@ void Internet::check_block_idle(Endpoint first_endpoint, std::uint32_t port_coun
   for (auto binding = bindings_.lower_bound({first_endpoint, IpProtocol{}});
        binding != bindings_.end() && binding->first.first <= last_endpoint; ++binding) {
     const TaggedPacket& request = binding->second;
+    if (request.protocol == IpProtocol::Icmp && probation != 0s) {
+      probation_endpoints_.insert(request.source);
+    }
     const Duration delay = request.protocol == IpProtocol::Tcp ? 0s : probation;
     if (get_world().scheduler.get_time() + delay < get_reuse_time(request)) {
       get_world().report_violation(
@@ -63,10 +66,12 @@ void Internet::check_binding(const TaggedPacket& request) {
   World& world = get_world();
   TaggedPacket& previous =
       bindings_.try_emplace({request.source, request.protocol}, request).first->second;
+  const bool may_be_verified =
+      request.protocol == IpProtocol::Icmp && probation_endpoints_.erase(request.source) != 0;
   if (world.workload.get_interface(previous.flow_id) !=
       world.workload.get_interface(request.flow_id)) {
     world.count_event("tuples reused by another VM");
-    if (world.scheduler.get_time() < get_reuse_time(previous)) {
+    if (!may_be_verified && world.scheduler.get_time() < get_reuse_time(previous)) {
       world.report_violation(
           "early_reuse: flow {} uses {} {}, which flow {} of another VM used at {} ms",
           request.flow_id, to_string(request.protocol), to_string(request.source), previous.flow_id,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "sim/deterministic/tagged_packet.h"
 
@@ -26,6 +27,9 @@ class Internet final : public Node {
   void check_binding(const TaggedPacket& request);
   void send_replies(const TaggedPacket& request);
 
+  /// The ICMP endpoints that a lease with a probation has taken since their latest request. A
+  /// verified flow may use them at once (S11).
+  std::set<Endpoint> probation_endpoints_;
   /// The latest request on each public endpoint.
   std::map<std::pair<Endpoint, IpProtocol>, TaggedPacket> bindings_;
   /// By the time from which they apply. kDatagramTimeout precedes them.

@@ -7,7 +7,7 @@ import bisect
 import itertools
 
 from audit.capture import ACK, RST, SYN
-from audit.lease_checks import MAX_CONVERGENCE_TIME, MAX_REPLICA_LAG, find_quarantine_times
+from audit.lease_checks import MAX_CONVERGENCE_TIME, MAX_REPLICA_LAG, find_quarantine_times, find_revoked_endpoints
 from audit.payload import CONTROL_CLIENT, Kind, Mode
 from audit.record import Binding, get_duration_outside, group_by
 from audit.region import ADDRESSES, IDLE_TIMEOUT, QUARANTINE, REUSE_DELAY
@@ -144,7 +144,11 @@ def check_address_moves(record, statistics):
 
 
 def check_tuple_reuse(record, statistics):
-    """P2, S10: a tuple has one live flow, and passes to another VM only after the timeout and the hold."""
+    """P2, S10: a tuple has one live flow, and passes to another VM only after the timeout and the hold.
+
+    An ICMP flow ends with the revocation of its block, because the next holder verifies each reply (S11).
+    """
+    revoked_endpoints = find_revoked_endpoints(record)
     for bindings in group_by(record.bindings, Binding.get_tuple).values():
         for previous, current in zip(bindings, bindings[1:]):
             client = previous.flow_id[0]
@@ -152,6 +156,9 @@ def check_tuple_reuse(record, statistics):
             has_ended = client == current.flow_id[0] and any(
                 client in event.clients and previous.last_departure < event.end and event.start < current.first_arrival
                 for event in record.get_events("dead_node"))
+            has_ended |= previous.protocol == "icmp" and previous.endpoint in revoked_endpoints and any(
+                start < current.first_arrival and previous.last_departure < end + REUSE_DELAY
+                for start, end in record.get_client_intervals("disruption", client))
             min_gap = 0 if previous.protocol == "tcp" or has_ended else IDLE_TIMEOUT
             if client != current.flow_id[0]:
                 statistics["tuples_reused_by_another_vm"] += 1

@@ -83,20 +83,25 @@ def find_quarantine_times(record):
     return times
 
 
+def find_revoked_endpoints(record):
+    return {(lease.address, lease.first_port + offset)
+            for lease in list_revoked_leases(record) for offset in range(lease.port_count)}
+
+
 def check_block_reuse(record, statistics):
     """P2, S6, S7, S10: a VM uses a block only after every flow and hold of its previous owner has expired.
 
-    After a revocation, TCP needs to wait only for REUSE_DELAY after the previous owner's last packet.
+    After a revocation, TCP and ICMP, whose replies are verified, need to wait only for REUSE_DELAY after the previous
+    owner's last packet.
     """
-    revoked_endpoints = {(lease.address, lease.first_port + offset)
-                         for lease in list_revoked_leases(record) for offset in range(lease.port_count)}
+    revoked_endpoints = find_revoked_endpoints(record)
     blocks = {}  # {block: {client: (the time of its last packet, the end of its last hold)}}
     for binding in record.bindings:
         client, (address, port) = binding.flow_id[0], binding.endpoint
         owners = blocks.setdefault((address, port // BLOCK_SIZES[record.clients[client].gateway]), {})
         for previous in owners.keys() - {client}:
             last_use_time, expiry_time = owners[previous]
-            if binding.protocol == "tcp" and binding.endpoint in revoked_endpoints and any(
+            if binding.protocol != "udp" and binding.endpoint in revoked_endpoints and any(
                     start < binding.first_arrival and last_use_time < end + REUSE_DELAY
                     for start, end in record.get_client_intervals("disruption", previous)):
                 expiry_time = last_use_time + REUSE_DELAY

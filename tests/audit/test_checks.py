@@ -188,6 +188,8 @@ VIOLATIONS = {
         25).add_event("stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], end=100.6)),
     "early_tcp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
         2, 2002, 1080, 101.9, "tcp")),
+    "early_icmp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
+        2, 2002, 1080, 101.9, "icmp")),
     "early_udp_in_revoked_block": ("check_block_reuse", lambda builder: builder.add_revoked_host().add_flow(
         2, 2002, 1080, 102.1, "tcp").add_flow(
         2, 2003, 1081, 103.9)),

@@ -38,6 +38,8 @@ MUTATIONS = {
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
         ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
+    "request_digest": ("misdelivered", [
+        ("src/agent/nat/verified_flows.cpp", r"other\.digest == digest && ", "")]),
     "egress_permit_wait": ("fenced_packet", [
         ("src/controller/fencing/revoker.cpp", r" \+ permit_wait\)", ")")]),
     "egress_permit_revision": ("fenced_packet", [

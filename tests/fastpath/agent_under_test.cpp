@@ -95,13 +95,13 @@ void AgentUnderTest::send_from_vm(nat::VmIndex vm_index, Bytes packet) {
 }
 
 void AgentUnderTest::set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server,
-                                  Duration age) {
+                                  Duration age, IpProtocol protocol) {
   const nat::VmIndex index = translator_indexes_[vm_index];
   const flow::TableView view{store_.find_state(index),
                              {store_.find_table(index, 0), store_.find_table(index, 1)}};
   flow::Context context{.view = &view,
                         .key = {client.address.get_value(), server.address.get_value(), client.port,
-                                server.port, IpProtocol::Tcp}};
+                                server.port, protocol}};
   if (flow::find_flow<flow::Direction::Outbound>(context, *view.state)) {
     flow::find_record(context, context.slot)->control.time_ms =
         to_milliseconds(get_monotonic_time().time_since_epoch() - age);

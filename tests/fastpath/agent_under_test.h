@@ -61,8 +61,9 @@ class AgentUnderTest final : private nat::TranslatorSink {
   std::vector<SentPacket> take_sent_packets() { return std::exchange(sent_packets_, {}); }
   /// Does the Translator's work that is due, and finishes the changes of tables.
   void run_timers();
-  /// Makes the last packet of that TCP flow `age` old, if the flow exists. `age` may be negative.
-  void set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server, Duration age);
+  /// Makes the last packet of that flow `age` old, if the flow exists. `age` may be negative.
+  void set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server, Duration age,
+                    IpProtocol protocol = IpProtocol::Tcp);
   /// Sends outbound packets straight to the router.
   void enable_direct_egress() const;
 

@@ -143,6 +143,55 @@ TEST_P(FlowOpeningTest, OpensNothingOnWithdrawnLeasesOrForARemovedVm) {
   EXPECT_FALSE(opens_flow(1) || opens_flow(100));
 }
 
+TEST_P(FlowOpeningTest, FlowsToDifferentDestinationsShareNoPort) {
+  start_agent();
+  std::set<Endpoint> endpoints;
+  for (std::uint16_t port = 1; port <= kPortCount / 2; ++port) {
+    const Endpoint server{Ipv4Address(kServer.address.get_value() + port % 8), kServer.port};
+    endpoints.insert(
+        parse_valid_packet(run_outbound(make_first_packet(port, server)).value().bytes).source);
+  }
+  EXPECT_EQ(endpoints.size(), kPortCount / 2);
+}
+
+TEST_P(FlowOpeningTest, UsesASecondAddressOnlyForADestinationWithoutAPort) {
+  constexpr Ipv4Address kSecondAddress(203, 0, 113, 2);
+  start_agent();
+  for (std::uint16_t index = 2; index <= AgentUnderTest::kLeasesPerVm; ++index) {
+    agent_->translator.withdraw_lease(LeaseId(index), get_monotonic_time());
+  }
+  agent_->translator.add_lease({.id = LeaseId(100),
+                                .gateway_id = GatewayId(1),
+                                .address = kSecondAddress,
+                                .first_port = 1024,
+                                .vm_ids = {VmId(1)}},
+                               get_monotonic_time());
+  agent_->run_timers();
+  for (const Endpoint server : {kServer, Endpoint{kServer.address, 21}}) {
+    for (std::uint16_t port = 1; port <= 80; ++port) {
+      ASSERT_EQ(run_outbound(make_first_packet(port, server)).value().lease_id,
+                LeaseId(port <= 64 ? 1 : 100))
+          << port;
+    }
+  }
+}
+
+TEST_F(OpeningTest, EvictsAnIdleFlowWithoutAReplyOnlyInAShortPool) {
+  start_agent();
+  for (std::uint16_t port = 1; port <= kPortCount; ++port) {
+    agent_->send_from_vm(0, make_datagram({kVmAddress, port}, kServer));
+    agent_->run_timers();
+    agent_->set_flow_age(0, {kVmAddress, port}, kServer, 31s, IpProtocol::Udp);
+  }
+  const Bytes datagram = make_datagram({kVmAddress, 1000}, kServer);
+  EXPECT_FALSE(run_outbound(datagram));
+
+  agent_->translator.set_pool_status(VmId(1), {.is_under_pressure = true}, get_monotonic_time());
+
+  EXPECT_TRUE(run_outbound(datagram).value().lease_id.is_valid());
+  EXPECT_EQ(agent_->translator.get_counters().live_flow_count, kPortCount);
+}
+
 TEST_P(FlowOpeningTest, QueuesAnEventForTheFlowLog) {
   start_agent({.flow_log = true});
   const MonotonicTime start_time = get_monotonic_time();

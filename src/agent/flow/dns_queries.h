@@ -13,9 +13,8 @@ namespace blocknat::flow {
 /// flow lasts until its idle timeout.
 inline constexpr uint8_t kUnknownQueryCount = UINT8_MAX;
 
-/// Indexes of TrackedWords.
+/// An index of TrackedWords. The IDs end before kStartTimeWord.
 inline constexpr uint32_t kFirstQueryWord = 1;
-inline constexpr uint32_t kStartTimeWord = 6;
 
 constexpr uint32_t encode_query_id(uint16_t query_id) {
   return 0xd5d5'0000 | query_id;
@@ -26,16 +25,11 @@ constexpr bool is_query_word(uint32_t word) {
 }
 
 /// Records the first query of the new `flow`.
-inline void start_dns_flow(Flow& flow, uint16_t query_id, uint32_t time_ms) {
+inline void start_dns_flow(Flow& flow, uint16_t query_id) {
   uint32_t* const words = view_tracked_words(flow).values;
   for (uint32_t index = kFirstQueryWord; index < kStartTimeWord; ++index) {
     store_shared(words[index], index == kFirstQueryWord ? encode_query_id(query_id) : 0);
   }
-  store_shared(words[kStartTimeWord], time_ms);
-}
-
-inline uint32_t get_dns_start_time_ms(Flow& flow) {
-  return load_shared(view_tracked_words(flow).values[kStartTimeWord]);
 }
 
 inline bool has_dns_query(Flow& flow, uint16_t query_id) {

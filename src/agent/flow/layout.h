@@ -214,10 +214,21 @@ struct Timeouts {
   }
 };
 
+inline constexpr uint32_t kUsedPortWordsPerLane = 4;
+
 struct alignas(64) TrafficCounters {
   /// Indexed by Direction.
   uint64_t packets[2];
   uint64_t bytes[2];
+  /// A part of the VM's bits in used_ports.h. It is here because VmState has no other room.
+  uint64_t used_port_bits[kUsedPortWordsPerLane];
+};
+
+/// How many of the first and of the last open ranges are on a VM's primary address. The last ones
+/// are in probation. Both are 0 if the VM has one address.
+struct alignas(4) PrimaryRanges {
+  uint16_t leading_count;
+  uint16_t trailing_count;
 };
 
 /// The values of Control::guest_epoch.
@@ -285,6 +296,7 @@ struct alignas(64) VmState {
   uint32_t demand_threshold;
   uint32_t has_signal;
   int32_t live_threshold;
+  PrimaryRanges primary_ranges;
 
   /// CPUs spread their updates over the lanes.
   TrafficCounters traffic[kTrafficLaneCount];
@@ -302,6 +314,8 @@ struct alignas(64) VmState {
   uint32_t last_refused_address;
   uint16_t last_refused_port;
   RefusalReason last_refusal_reason;
+  /// The VM is out of ports, or its pool is: see rate_tuple.
+  bool may_evict_idle_flows;
   AddressPrefix prefixes[kMaxAdditionalPrefixes];
   DeniedDestination denied_destinations[kMaxDeniedDestinations];
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-// Chooses a public port for a VM's new connection, and adds its flow.
+// Rates a public tuple for a VM's new connection, and adds the flow on it.
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/admission.h"
@@ -14,8 +14,14 @@ namespace blocknat::flow {
 inline constexpr int32_t kTimeWaitMs = 65'000;
 /// How long an answered DNS flow keeps its tuple from the VM's other sockets.
 inline constexpr int32_t kDnsLingerMs = 1000;
-/// The ports that open_flow tries.
-inline constexpr uint32_t kProbeCount = 24;
+/// Linux forgets a UDP or ICMP flow after this long without a packet, unless it had a reply and
+/// lasted longer than kMaxExchangeMs.
+inline constexpr int32_t kMinEvictionAgeMs = 30'000;
+inline constexpr uint32_t kMaxExchangeMs = 2000;
+
+/// In Control::flags of a Held ICMP record: until its hold starts, the agent has a verified flow on
+/// it.
+inline constexpr uint8_t kHasVerifiedEcho = 0x20;
 
 enum class OpenResult : uint8_t {
   /// Translate the packet as `context.flow` says.
@@ -31,9 +37,11 @@ enum class OpenResult : uint8_t {
   Contended,
 };
 
-/// How suitable a tuple is for a new flow. Between the two limits, it is 1 more than the
-/// milliseconds for which an ended flow has been silent.
+/// How suitable a tuple is for a new flow. The values below kMinEndedRating are for idle flows that
+/// may be evicted. An ended flow adds the milliseconds for which it has been silent to that.
+inline constexpr int32_t kSkipped = -1;
 inline constexpr int32_t kUnusable = 0;
+inline constexpr int32_t kMinEndedRating = 1024;
 inline constexpr int32_t kUnused = INT32_MAX;
 
 constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_ms) {
@@ -47,7 +55,28 @@ constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_
   if (control.state != FlowState::Closed && control.state != FlowState::Held) {
     return kUnusable;
   }
-  return age_ms > kTimeWaitMs ? kUnused : (age_ms > 0 ? age_ms : 0) + 1;
+  return age_ms > kTimeWaitMs ? kUnused : (age_ms > 0 ? age_ms : 0) + kMinEndedRating;
+}
+
+/// Like rate_record, but a VM that is short of ports may also evict its own UDP or ICMP flow where
+/// Linux would have forgotten it. One without a reply goes first, and then the oldest.
+inline int32_t rate_tuple(const Flow& flow, const VmState& vm, uint32_t time_ms) {
+  const Control control = flow.control;
+  const int32_t age_ms = control.get_age_ms(time_ms);
+  if (flow.protocol == IpProtocol::Icmp && (control.flags & kHasVerifiedEcho) != 0 && age_ms < 0) {
+    return kUnusable;
+  }
+  if (flow.protocol == IpProtocol::Tcp || !is_live(control.state) || age_ms < kMinEvictionAgeMs ||
+      control.guest_epoch != vm.guest_epoch || !load_shared(vm.may_evict_idle_flows)) {
+    return rate_record(control, vm, time_ms);
+  }
+  constexpr uint32_t kMaxAgeRating = kMinEndedRating / 2 - 1;
+  const uint32_t age_s = static_cast<uint32_t>(age_ms) / 1000;
+  const auto rating = static_cast<int32_t>(age_s < kMaxAgeRating ? age_s : kMaxAgeRating);
+  if (control.state == FlowState::Opening) {
+    return rating + kMinEndedRating / 2;
+  }
+  return control.time_ms - get_start_time_ms(flow) <= kMaxExchangeMs ? rating : kUnusable;
 }
 
 /// Stands for the position of a tuple whose record keeps its range from being released.
@@ -77,8 +106,9 @@ inline bool copy_range(const PortRange* range, PortRange& copy) {
 }
 
 /// Rates the tuple of the VM's port at `position` toward the packet's destination. Unless that is
-/// kUnusable, `context.flow` has the tuple, and `context.slot` its record or kNoSlot.
-BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position) {
+/// kUnusable or kSkipped, `context.flow` has the tuple, and `context.slot` its record or kNoSlot.
+BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
+                                      uint32_t skips_used_port) {
   const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
   PortRange range;
   if (vm == nullptr || !copy_range(find_range(*context, *vm, position), range)) {
@@ -90,6 +120,9 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position) {
   Key key = context->key;
   key.local_address = range.address;
   key.local_port = static_cast<uint16_t>(range.ports.first + (offset & (range.ports.count - 1U)));
+  if (skips_used_port != 0 && is_port_used(*vm, key)) {
+    return kSkipped;
+  }
   Flow& flow = context->flow;
   set_public_key(flow, key);
   flow.lease_id = range.lease_id;
@@ -103,7 +136,7 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position) {
   }
   copy_flow(*record, flow);
   return flow.get_key(Direction::Inbound) == key && flow.lease_id == range.lease_id
-             ? rate_record(flow.control, *vm, context->get_time_ms())
+             ? rate_tuple(flow, *vm, context->get_time_ms())
              : kUnusable;
 }
 
@@ -172,6 +205,7 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
                   .state = FlowState::Opening,
                   .guest_epoch = vm->guest_epoch};
   flow.sequence_shift = flow.timestamp_shift = 0;
+  mark_port_used(*vm, flow.get_key(Direction::Inbound));
   if (flow.protocol == IpProtocol::Tcp) {
     const bool knows_guest = has_predecessor != 0 && has_heard_peer(unpack_connection(flow));
     if (has_predecessor != 0) {
@@ -180,7 +214,10 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
     record_first_syn(*context, control);
     control.flags |= knows_guest ? kHasOwnPredecessor : 0;
   } else if (context->key.is_dns()) {
-    start_dns_flow(flow, context->query_id, control.time_ms);
+    start_dns_flow(flow, context->query_id);
+  }
+  if (flow.protocol != IpProtocol::Tcp) {
+    set_start_time_ms(flow, control.time_ms);
   }
   if (!publish_record(*context, *record, control)) {
     return static_cast<int>(OpenResult::NeedsSpace);
@@ -216,7 +253,8 @@ BLOCKNAT_FLOW_STEP int reuse_record(Context* context, uint32_t position) {
   if (!commit_control(*context, *record, control)) {
     return static_cast<int>(OpenResult::NeedsPort);
   }
-  record_transition(*context, *vm, old_state, FlowEvent::Closed);
+  record_transition(*context, *vm, old_state,
+                    is_live(old_state) ? FlowEvent::IdleTimeout : FlowEvent::Closed);
   const bool is_valid = position == kUnknownPosition || is_claim_valid(*context, *vm, position);
   const int result =
       is_valid ? open_claimed_record(context, is_recent) : static_cast<int>(OpenResult::NeedsPort);
@@ -290,14 +328,15 @@ constexpr uint32_t count_dns_servers(uint64_t bits) {
   return __builtin_popcountll(bits & 0x8000'8000'8000'8000);
 }
 
-/// Tells the agent what the flow that has opened at `position` says about the VM's needs.
-BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t position, int32_t rating) {
+/// Tells the agent what the flow that has opened at `index` of its search says about the VM's
+/// needs.
+BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t index, int32_t rating) {
   VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
   DestinationGroup* const group = vm != nullptr ? find_destination_group(*context, *vm) : nullptr;
   if (group == nullptr) {
     return 0;
   }
-  store_shared(group->cursor, position + 1);
+  store_shared(group->cursor, index + 1);
   bool calls_for_ports = rating != kUnused;
   if (context->key.is_dns()) {
     calls_for_ports = true;
@@ -316,100 +355,6 @@ BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t position, int32_
     signal_agent(*context);
   }
   return 0;
-}
-
-/// The state of a search for a port.
-struct PortSearch {
-  uint32_t port_count;
-  uint32_t first_position;
-  /// The search ends at a tuple with this rating.
-  int32_t sufficient_rating;
-  int32_t best_rating;
-  uint32_t best_position;
-  OpenResult result;
-};
-
-/// TCP goes through the ports in turn, which reaches the oldest tuple first. The others start at a
-/// random port.
-inline PortSearch start_port_search(Context& context, const VmState& vm) {
-  context.tables = load_shared(vm.tables);
-  const DestinationGroup* const group =
-      context.tables.bucket_count != 0 ? find_destination_group(context, vm) : nullptr;
-  if (group == nullptr) {
-    return {.result = OpenResult::NeedsSpace};
-  }
-  const uint32_t port_count = get_port_count(vm, context.key.protocol);
-  const uint32_t cursor = load_shared(group->cursor);
-  // Once nearly every tuple has a record, a longer search finds nothing better.
-  const bool is_saturated = load_shared(group->tuple_count) >=
-                            static_cast<int32_t>(port_count - port_count / kProbeCount);
-  constexpr int32_t kSaturatedRating = 100;
-  return {.port_count = port_count,
-          .first_position =
-              context.key.protocol == IpProtocol::Tcp && cursor != 0 ? cursor : context.random_bits,
-          .sufficient_rating = is_saturated ? kSaturatedRating : kUnused,
-          .result = OpenResult::NeedsPort};
-}
-
-/// Returns 1 if the search has ended: the flow has opened at `position`, or is Contended.
-BLOCKNAT_FLOW_STEP int try_port(Context* context, PortSearch* search, uint32_t position) {
-  if (context == nullptr || search == nullptr) {
-    return 0;
-  }
-  const int32_t rating = probe_port(context, position);
-  if (rating >= search->sufficient_rating) {
-    const OpenResult result = take_port(*context, position);
-    search->result = result != OpenResult::NeedsPort ? result : search->result;
-    if (result == OpenResult::Opened) {
-      record_demand(context, position, rating);
-    }
-    return result == OpenResult::Opened || result == OpenResult::Contended ? 1 : 0;
-  }
-  if (rating > search->best_rating) {
-    search->best_rating = rating;
-    search->best_position = position;
-  }
-  return 0;
-}
-
-/// Falls back to the oldest ended flow that the search has seen.
-inline OpenResult finish_port_search(Context& context, PortSearch& search) {
-  if (search.best_rating != kUnusable) {
-    search.sufficient_rating = kUnusable + 1;
-    try_port(&context, &search, search.best_position);
-  }
-  return search.result;
-}
-
-/// Opens a flow for an outbound packet that track_packet gave NoFlow, and that can_open_flow.
-inline OpenResult open_flow(Context& context, const VmState& vm,
-                            bool is_below_destination_limit = false) {
-  if (admit_flow(&context) == 0) {
-    return OpenResult::Refused;
-  }
-  if (!is_below_destination_limit && is_near_destination_limit(context, vm)) {
-    return OpenResult::NeedsPort;
-  }
-  // The peer may have missed the reset. On the same tuple, the SYN clears its connection.
-  if (context.has_reset_predecessor &&
-      static_cast<OpenResult>(reuse_record(&context, kUnknownPosition)) == OpenResult::Opened) {
-    return OpenResult::Opened;
-  }
-  PortSearch search = start_port_search(context, vm);
-  if (search.port_count == 0) {
-    return search.result;
-  }
-  constexpr uint32_t kSequentialProbeCount = 4;
-#pragma nounroll
-  for (uint32_t probe = 0; probe < kProbeCount; ++probe) {
-    const uint32_t position = probe < kSequentialProbeCount
-                                  ? search.first_position + probe
-                                  : (context.random_bits + probe) * 0x9e3779b1U >> 4;
-    if (try_port(&context, &search, position % search.port_count) != 0) {
-      return search.result;
-    }
-  }
-  return finish_port_search(context, search);
 }
 
 // NOLINTEND(misc-definitions-in-headers)

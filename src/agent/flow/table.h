@@ -10,6 +10,7 @@
 
 #include "agent/flow/context.h"
 #include "agent/flow/shared_memory.h"
+#include "agent/flow/used_ports.h"
 
 namespace blocknat::flow {
 
@@ -331,6 +332,9 @@ inline void record_transition(Context& context, VmState& vm, FlowState old_state
   const FlowState state = context.flow.control.state;
   if (is_live(state) != is_live(old_state)) {
     count_live_flow(context, vm, is_live(state) ? 1 : -1);
+    if (!is_live(state)) {
+      mark_port_unused(&context);
+    }
   }
   if (is_forwarding(old_state) && !is_forwarding(state)) {
     unlink_private_key(context, context.slot);

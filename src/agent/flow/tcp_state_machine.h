@@ -37,7 +37,8 @@ enum class TcpVerdict : uint8_t {
   ForwardOnly,
   /// Drop the segment: it does not belong to the connection.
   OutOfWindow,
-  /// Drop the segment and reset its sender, which still has an earlier connection on this tuple.
+  /// The sender has another connection with this public endpoint. Unless the VM still uses that,
+  /// it must be reset: by the VM if may_see_stale_segment, and otherwise by the agent.
   StaleConnection,
   /// The segment is a SYN that needs a flow of its own.
   NewConnection,
@@ -195,6 +196,12 @@ constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSeg
   return TcpVerdict::Forward;
 }
 
+/// The VM answers a segment of an unknown connection with a reset, and repeats its SYN (RFC 9293,
+/// section 3.10.7.3). It must not see one of another guest's connection.
+constexpr bool may_see_stale_segment(Control control) {
+  return control.state == FlowState::Opening && (control.flags & kHasOwnPredecessor) != 0;
+}
+
 constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction direction,
                                            const TcpSegment& segment, uint8_t window_scale) {
   const bool is_reset = segment.flags & kTcpRst;
@@ -205,13 +212,8 @@ constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction 
                : TcpVerdict::OutOfWindow;
   }
   if (!acknowledges_syn(connection, segment)) {
-    if (is_reset || !(segment.flags & kTcpAck)) {
-      return TcpVerdict::OutOfWindow;
-    }
-    // The VM answers with a reset and repeats its SYN (RFC 9293, section 3.10.7.3), but it must not
-    // see a segment of another guest's connection.
-    return connection.flags & kHasOwnPredecessor ? TcpVerdict::ForwardOnly
-                                                 : TcpVerdict::StaleConnection;
+    return is_reset || !(segment.flags & kTcpAck) ? TcpVerdict::OutOfWindow
+                                                  : TcpVerdict::StaleConnection;
   }
   if (is_reset) {
     return record_reset(connection, direction);

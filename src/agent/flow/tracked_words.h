@@ -22,6 +22,18 @@ inline TrackedWords& view_tracked_words(Flow& flow) {
   return *reinterpret_cast<TrackedWords*>(&flow.private_port);
 }
 
+/// The word that has the time of a UDP or ICMP flow's first packet. Release 0.2.0 set it only for
+/// DNS.
+inline constexpr uint32_t kStartTimeWord = 6;
+
+inline void set_start_time_ms(Flow& flow, uint32_t time_ms) {
+  store_shared(view_tracked_words(flow).values[kStartTimeWord], time_ms);
+}
+
+inline uint32_t get_start_time_ms(const Flow& flow) {
+  return load_shared(view_tracked_words(const_cast<Flow&>(flow)).values[kStartTimeWord]);
+}
+
 /// Changes the words of `record` that differ between `old_words` and `new_words`. Returns false if
 /// one of them no longer had its old value.
 inline bool replace_tracked_words(Flow& record, const TrackedWords& old_words,

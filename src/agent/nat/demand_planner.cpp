@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "agent/flow/used_ports.h"
+
 namespace blocknat::nat {
 namespace {
 
@@ -26,6 +28,14 @@ constexpr double kMaxIdentificationCount = 8192;
 /// For TCP without DF, whose segments use many. A Linux receiver discards a fragment after 64
 /// others.
 constexpr std::uint32_t kIdentificationPortCount = 1024;
+
+/// Returns the ports with which `live_count` flows to several destinations, and those that open
+/// until the next grant, share none. The quadratic term is for the ports whose bit another has.
+std::uint32_t count_unshared_ports(std::uint32_t live_count) {
+  constexpr std::uint32_t kMaxCount = flow::kUsedPortBitCount;
+  live_count = std::min(live_count, kMaxCount);
+  return std::min(live_count * 3 / 2 + live_count * live_count / kMaxCount, kMaxCount);
+}
 
 std::uint32_t compute_max_block_count(const PortCensus& census, const GatewayConfig& gateway) {
   return gateway.max_ports_per_vm != 0
@@ -93,13 +103,17 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
       identifications_.get_count() < kIdentificationPortCount ? kIdentificationPortCount / 4
                                                               : kIdentificationPortCount;
 
+  const bool spreads_flows = !pool.is_under_pressure && census.live_count > census.busy_count;
+  const std::uint32_t unshared_port_count =
+      spreads_flows ? count_unshared_ports(census.live_count) : 0;
+
   // Ended TCP flows and the rest are reasons to grow only while the pool has room.
   std::uint32_t port_count = used_count + burst_headroom;
   if (pool.is_under_pressure) {
     port_count =
         std::max(census.busy_count + burst_headroom, std::min(port_count, open_port_count));
   } else if (is_active) {
-    port_count = std::max({port_count,
+    port_count = std::max({port_count, unshared_port_count,
                            used_count + kMinHeadroom +
                                static_cast<std::uint32_t>(kTrendFactor * trend_events_.get_count()),
                            current_time < resolver_end_time_ ? kResolverPortCount : 0,
@@ -130,8 +144,14 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
   constexpr std::uint32_t kMinEventAllowance = 4;
   event_allowance_ =
       std::max({kMinEventAllowance, free_count / 8, static_cast<std::uint32_t>(burst_count / 2)});
+  const std::uint32_t desired_port_count = desired_block_count_ * gateway.block_size;
+  live_threshold_ = pool.is_under_pressure || desired_port_count >= flow::kUsedPortBitCount ||
+                            census.live_count > desired_port_count * 3 / 4
+                        ? INT32_MAX
+                        : static_cast<std::int32_t>(desired_port_count * 3 / 4);
   const std::uint32_t urgent_port_count =
-      census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom);
+      std::max(census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom),
+               unshared_port_count * 8 / 9);
   VmDemand demand{
       .desired_block_count = desired_block_count_,
       .required_block_count = std::min(required_count, max_count),

@@ -26,6 +26,8 @@ struct PortCensus {
   /// Toward the busiest destination: the tuples with a record, and those that cannot be reused.
   std::uint32_t tuple_count = 0;
   std::uint32_t busy_count = 0;
+  /// Toward all destinations.
+  std::uint32_t live_count = 0;
   /// Both are false until a sweep has found a record.
   bool is_tcp_busiest = false;
   bool is_datagram_busiest = false;
@@ -63,6 +65,8 @@ class DemandPlanner {
 
   /// Returns after how many more events the plan should be made again.
   std::uint32_t get_event_allowance() const { return event_allowance_; }
+  /// Returns above how many live flows the plan should be made again.
+  std::int32_t get_live_threshold() const { return live_threshold_; }
   /// Notes a TCP segment that a router may fragment. Returns true if the plan must be made again.
   bool record_fragmentable_segment() { return !std::exchange(has_fragmentable_segments_, true); }
   /// Returns true if the plan would change without another event.
@@ -88,6 +92,7 @@ class DemandPlanner {
   std::uint32_t window_block_count_;
   std::uint32_t desired_block_count_;
   std::uint32_t event_allowance_ = 0;
+  std::int32_t live_threshold_ = INT32_MAX;
   bool is_decaying_ = false;
   /// Set until the VM stops taking identifications.
   bool has_fragmentable_segments_ = false;

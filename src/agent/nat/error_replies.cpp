@@ -85,4 +85,12 @@ void request_syn_retransmission(TranslatorSink& sink, std::uint64_t port_handle,
                                                flow, 0, flow.remote_acknowledgment - 1, kTcpAck)));
 }
 
+void request_acknowledgment(TranslatorSink& sink, std::uint64_t port_handle,
+                            const flow::Flow& flow) {
+  ErrorBuffer buffer;
+  sink.send_to_vm(port_handle, build_tcp_packet(buffer, make_segment_for_vm(
+                                                            flow, flow.vm_acknowledgment - 1,
+                                                            flow.remote_acknowledgment, kTcpAck)));
+}
+
 }  // namespace blocknat::nat

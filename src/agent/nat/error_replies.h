@@ -27,4 +27,8 @@ void reset_remote_endpoint(TranslatorSink& sink, const flow::Flow& flow);
 void request_syn_retransmission(TranslatorSink& sink, std::uint64_t port_handle,
                                 const flow::Flow& flow);
 
+/// Sends the VM a keepalive of the peer of the established `flow`.
+void request_acknowledgment(TranslatorSink& sink, std::uint64_t port_handle,
+                            const flow::Flow& flow);
+
 }  // namespace blocknat::nat

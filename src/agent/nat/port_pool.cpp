@@ -18,11 +18,14 @@ bool is_obsolete_slice(const OwnedRange& range, std::uint32_t floor_port_count) 
   return is_slice(range) && 2 * floor_port_count > range.lease->config.port_count;
 }
 
-/// Ranges without probation serve every protocol. A slice cannot be released alone, and a range
-/// with more records is further from being idle. An obsolete slice should drain.
-auto get_preference(const OwnedRange* range, std::uint32_t floor_port_count) {
+/// Ranges without probation serve every protocol. A slice cannot be released alone, and an obsolete
+/// one should drain. A range with UDP or ICMP records, or with more records, is further from being
+/// idle.
+auto get_preference(const OwnedRange* range, std::uint32_t floor_port_count,
+                    Ipv4Address primary_address) {
   return std::tuple(range->lease->is_in_probation(), is_obsolete_slice(*range, floor_port_count),
-                    range->ports.count, !range->is_open, ~range->record_count,
+                    range->ports.count, range->lease->config.address != primary_address,
+                    !range->is_open, !range->has_datagram_record, ~range->record_count,
                     range->lease->config.id);
 }
 
@@ -46,9 +49,26 @@ std::uint32_t count_floor_leases(std::span<OwnedRange* const> ranges,
   return block_size == 0 ? 0 : lease_count + (remaining_count + block_size - 1) / block_size;
 }
 
-/// New leases come last, so that the positions of the others stay the same.
-auto get_position(const OwnedRange* range) {
-  return std::pair(range->lease->is_in_probation(), range->lease->config.id);
+/// The primary address has the first ready ranges and the last ones in probation. New leases come
+/// last among their kind, so that the positions of the others stay the same.
+auto get_position(const OwnedRange* range, Ipv4Address primary_address) {
+  const Lease& lease = *range->lease;
+  return std::tuple(lease.is_in_probation(),
+                    (lease.config.address == primary_address) == lease.is_in_probation(),
+                    lease.config.id);
+}
+
+flow::PrimaryRanges count_primary_ranges(std::span<OwnedRange* const> open_ranges,
+                                         Ipv4Address primary_address) {
+  flow::PrimaryRanges counts{};
+  for (const OwnedRange* range : open_ranges) {
+    if (range->lease->config.address == primary_address) {
+      ++(range->lease->is_in_probation() ? counts.trailing_count : counts.leading_count);
+    }
+  }
+  return std::cmp_less(counts.leading_count + counts.trailing_count, open_ranges.size())
+             ? counts
+             : flow::PrimaryRanges{};
 }
 
 flow::PortRange to_port_range(const OwnedRange& range) {
@@ -74,6 +94,11 @@ PortPool::PortPool(const FlowTables& tables) : tables_(tables) {
        ++open_count_) {
     inherited_leases_[buckets[open_count_].range.lease_id] =
         open_count_ << state.block_size_log2 < state.datagram_port_count;
+  }
+  if (open_count_ != 0) {
+    const bool is_last =
+        state.primary_ranges.leading_count == 0 && state.primary_ranges.trailing_count != 0;
+    primary_address_ = Ipv4Address(buckets[is_last ? open_count_ - 1 : 0].range.address);
   }
 }
 
@@ -149,7 +174,7 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   active_count_ = static_cast<std::uint32_t>(ranges.size());
   open_count_ = std::min(block_count, active_count_);
   std::ranges::sort(ranges, {}, [&](const OwnedRange* range) {
-    return get_preference(range, floor_port_count_);
+    return get_preference(range, floor_port_count_, primary_address_);
   });
   floor_lease_count_ = count_floor_leases(ranges, floor_port_count_);
   for (std::size_t index = 0; index < ranges.size(); ++index) {
@@ -160,7 +185,13 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
     range.survey.has_stayed_closed &= !range.is_open;
   }
   ranges.resize(open_count_);
-  std::ranges::sort(ranges, {}, get_position);
+  if (!ranges.empty() && std::ranges::none_of(ranges, [&](const OwnedRange* range) {
+        return range->lease->config.address == primary_address_;
+      })) {
+    primary_address_ = ranges.front()->lease->config.address;
+  }
+  std::ranges::sort(ranges, {},
+                    [&](const OwnedRange* range) { return get_position(range, primary_address_); });
   publish_ranges(ranges);
   inherited_leases_ = {};
   is_selection_current_ = true;
@@ -177,6 +208,7 @@ void PortPool::publish_ranges(std::span<OwnedRange* const> open_ranges) {
       open_ranges, [](const OwnedRange* range) { return !range->lease->is_in_probation(); }));
   flow::store_shared(state.datagram_port_count,
                      std::min(state.datagram_port_count, datagram_port_count));
+  flow::store_shared(state.primary_ranges, count_primary_ranges(open_ranges, primary_address_));
   const std::span buckets = tables_.get_current_buckets();
   std::size_t index = 0;
   for (; index < open_ranges.size(); ++index) {

@@ -27,12 +27,14 @@ struct OwnedRange {
   /// As of the last sweep.
   std::uint32_t record_count = 0;
   std::uint32_t used_port_count = 0;
+  bool has_datagram_record = false;
   /// The time without replies that its records have been credited with.
   OutageClock::Totals credited_totals;
 
   /// The part that belongs to the sweep in progress.
   struct Survey {
     bool has_stayed_closed = false;
+    bool has_datagram_record = false;
     std::uint32_t record_count = 0;
     std::int32_t outage_ms = 0;
     std::int32_t loss_ms = 0;
@@ -93,6 +95,8 @@ class PortPool {
   Ranges ranges_;
   /// The leases that an earlier agent left open, and whether each served UDP and ICMP.
   boost::unordered_flat_map<std::uint64_t, bool> inherited_leases_;
+  /// Where flows open if they can. It changes only when it has no open range.
+  Ipv4Address primary_address_;
   std::uint32_t open_count_ = 0;
   std::uint32_t missing_port_count_ = 0;
   std::uint32_t floor_port_count_ = 0;

@@ -26,6 +26,7 @@ void Sweep::start_sweep() {
   result_ = {.start_time = host_.current_time};
   groups_.assign(std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount),
                  {});
+  recount_.start_sweep();
   live_count_errors_.clear();
   if (tables_.get_state().max_destination_count != 0) {
     for (const flow::Bucket& bucket : tables_.get_current_buckets()) {
@@ -257,14 +258,16 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
 void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
   if (range != nullptr) {
     ++range->survey.record_count;
+    range->survey.has_datagram_record |= flow.protocol != IpProtocol::Tcp;
     range->survey.used_ports.set(flow.public_port % range->survey.used_ports.size());
   }
+  recount_.count_record(flow);
   const flow::VmState& state = tables_.get_state();
   const flow::Key key = flow.get_key(flow::Direction::Inbound);
   const flow::KeyHash hash = flow::compute_destination_hash(key, state.hash_seed);
   GroupCounts& group = groups_[hash.get_bucket_index(groups_.size())];
   group.tuple_count += !key.is_dns();
-  group.busy_count += flow::rate_record(flow.control, state, start_ms_) == flow::kUnusable;
+  group.busy_count += flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
   group.foreign_count += flow.control.state == FlowState::Foreign;
   result_.foreign_count = std::max(result_.foreign_count, group.foreign_count);
   if (std::max(group.tuple_count, group.busy_count) >
@@ -288,11 +291,13 @@ void Sweep::finish_sweep() {
                      -live_count_errors_[index]);
   }
   live_count_errors_ = std::vector<std::int32_t>();
+  recount_.finish_sweep();
   is_running_ = false;
   groups_ = std::vector<GroupCounts>();
   tables_.get_state().swept_ns = start_ns_;
   for (auto& [lease_id, range] : ports_.get_ranges()) {
     range.record_count = range.survey.record_count;
+    range.has_datagram_record = range.survey.has_datagram_record;
     range.used_port_count = static_cast<std::uint32_t>(range.survey.used_ports.count());
     range.is_idle = range.survey.has_stayed_closed && range.record_count == 0;
     range.credited_totals = range.survey.totals;

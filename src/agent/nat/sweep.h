@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/nat/port_pool.h"
+#include "agent/nat/recount.h"
 
 namespace blocknat::nat {
 
@@ -42,6 +43,7 @@ class Sweep {
       : host_(host), tables_(tables), ports_(ports) {}
 
   bool is_running() const { return is_running_; }
+  bool is_recount_pending() const { return recount_.is_pending(); }
   /// Starts from the beginning, also if a sweep is running. The tables must not change until it
   /// ends.
   void start_sweep();
@@ -75,6 +77,7 @@ class Sweep {
   HostServices& host_;
   const FlowTables& tables_;
   PortPool& ports_;
+  Recount recount_{tables_};
   bool is_running_ = false;
   /// Counts the buckets of table 0, then those of table 1.
   std::uint32_t next_bucket_ = 0;

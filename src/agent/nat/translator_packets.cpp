@@ -214,6 +214,9 @@ void Translator::record_discarded_packet(const Packet& packet, MonotonicTime cur
     read_packet<flow::Direction::Inbound>(context, packet, parsed);
     const flow::Verdict verdict =
         flow::track_packet<flow::Direction::Inbound>(context, tables.get_state());
+    if (verdict == flow::Verdict::Held) {
+      owner.vm->record_held_packet(context);
+    }
     return verdict != flow::Verdict::NoFlow && verdict != flow::Verdict::LeaseMismatch;
   });
   if (!has_record) {

@@ -23,7 +23,7 @@ bool awaits_answer(flow::Context& context, MonotonicTime send_time) {
   }
   // The previous flow's queries are older than this flow by kDnsLingerMs or more.
   const auto lead_ms = static_cast<std::int32_t>(
-      flow::get_dns_start_time_ms(flow) -
+      flow::get_start_time_ms(flow) -
       static_cast<std::uint32_t>(to_milliseconds(send_time.time_since_epoch())));
   return flow::is_live(flow.control.state) && flow::has_dns_query(flow, context.query_id) &&
          lead_ms < flow::kDnsLingerMs / 2;

@@ -70,6 +70,9 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
       config.is_suspended != config_.is_suspended) {
     request_sweep();
   }
+  if (config.is_suspended) {
+    verified_flows_.end_all_flows(FlowEvent::VmRemoved);
+  }
   config_ = config;
   host_.are_flow_limits_stale |= !has_guest_;
   host_.attached_vm_count += !std::exchange(has_guest_, true);
@@ -92,6 +95,7 @@ void Vm::detach_guest() {
   }
   const Sweep::Settings settings = get_sweep_settings();
   flow::store_shared(state.is_attached, false);
+  verified_flows_.end_all_flows(FlowEvent::VmRemoved);
   // A guest with the last free epoch has no flow, so its successor can have the same one.
   const bool has_flows = has_free_epoch();
   if (has_flows) {
@@ -175,8 +179,14 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
 
 void Vm::set_pool_status(const PoolStatus& status) {
   if (std::exchange(pool_status_, status) != status) {
+    update_eviction_flag();
     request_evaluation();
   }
+}
+
+void Vm::update_eviction_flag() {
+  flow::store_shared(get_state().may_evict_idle_flows,
+                     is_out_of_ports_ || pool_status_.is_under_pressure);
 }
 
 bool Vm::is_finished() const {
@@ -196,6 +206,8 @@ void Vm::add_range(Lease& lease, flow::PortSpan ports) {
   range.survey.totals = range.credited_totals = host_.outages.get_totals(lease.config.address);
   range.credited_totals.outage -= downtime_;
   planner_.record_grant();
+  is_out_of_ports_ = false;
+  update_eviction_flag();
   release_time_ = host_.current_time + kGrantRetention;
   request_evaluation();
 }

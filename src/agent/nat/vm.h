@@ -6,9 +6,11 @@
 #include <optional>
 #include <vector>
 
-#include "agent/flow/opening.h"
+#include "agent/flow/port_search.h"
+#include "agent/nat/collision_detector.h"
 #include "agent/nat/demand_planner.h"
 #include "agent/nat/sweep.h"
+#include "agent/nat/verified_flows.h"
 #include "base/token_bucket.h"
 #include "packet/build.h"
 
@@ -66,6 +68,8 @@ class Vm final : public flow::FlowListener {
   void reject_protocol(const Packet& packet, const ParsedPacket& parsed);
   /// Returns false if the VM has no record of the packet's tuple under its lease.
   bool translate_inbound(Packet& packet, const ParsedPacket& parsed);
+  /// Notes the packet in `context`, for which track_packet has returned Held, as not delivered.
+  void record_held_packet(flow::Context& context) const { verified_flows_.record_stray(context); }
   /// `quoted` is the packet that the ICMP error quotes. Returns false if that has no live flow.
   bool translate_inbound_error(Packet& packet, const ParsedPacket& parsed,
                                const ParsedPacket& quoted);
@@ -104,6 +108,7 @@ class Vm final : public flow::FlowListener {
   void request_sweep();
   /// Returns true if the next guest can get an epoch that no flow has. Otherwise no flow opens.
   bool has_free_epoch() const;
+  void update_eviction_flag();
   void release_swept_epochs(const SweepResult& result);
   Sweep::Settings get_sweep_settings() const;
 
@@ -132,6 +137,10 @@ class Vm final : public flow::FlowListener {
   bool is_at_port_limit(const flow::Context& context);
   bool count_to_port_limit(flow::Context context, bool has_budget);
   flow::OpenResult search_all_ports(flow::Context& context);
+  flow::OpenResult open_verified_flow(flow::Context& context, const Packet& packet,
+                                      const ParsedPacket& parsed);
+  /// Notes that a flow has no prospect of a port. Returns true if that newly permits evictions.
+  bool permit_eviction(IpProtocol protocol);
   bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_fragment(const Packet& fragment);
@@ -146,6 +155,9 @@ class Vm final : public flow::FlowListener {
   std::optional<RefusalReason> find_obstacle(const PendingPacket& pending) const;
 
   void finish_inbound(Packet& packet);
+  bool translate_verified_reply(flow::Context& context, Packet& packet, const ParsedPacket& parsed);
+  /// Returns false if the server's other connection is certainly none that the VM still uses.
+  bool avoid_collision(flow::Context& context);
   void record_stale_peer(flow::Context& context, const Packet& packet, const ParsedPacket& parsed);
   bool acquire_remote_error_token();
   FlowInfo describe_flow(const flow::Flow& flow) const;
@@ -161,6 +173,8 @@ class Vm final : public flow::FlowListener {
   PortPool ports_;
   Sweep sweep_;
   DemandPlanner planner_;
+  VerifiedFlows verified_flows_{host_, tables_, ports_};
+  CollisionDetector collision_detector_{tables_};
   GatewayConfig gateway_;
   PoolStatus pool_status_;
   VmDemand demand_;
@@ -189,6 +203,8 @@ class Vm final : public flow::FlowListener {
 
   std::list<PendingPacket> pending_packets_;
   std::uint32_t pending_cost_ = 0;
+  /// A UDP or ICMP flow has had no prospect of a port since the last grant.
+  bool is_out_of_ports_ = false;
   TokenBucket remote_error_limiter_;
   DropRecords drops_;
 };

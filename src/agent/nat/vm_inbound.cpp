@@ -3,6 +3,7 @@
 #include "agent/flow/identification.h"
 #include "agent/nat/error_replies.h"
 #include "agent/nat/packet_rewrite.h"
+#include "agent/nat/request_digest.h"
 
 namespace blocknat::nat {
 namespace {
@@ -42,6 +43,9 @@ bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
     case flow::Verdict::LeaseMismatch:
       return false;
     case flow::Verdict::Held:
+      if (translate_verified_reply(context, packet, parsed)) {
+        break;
+      }
       host_.count_drop(DropReason::HeldTuple);
       // A peer that keeps sending would keep the block. A SYN is never answered (RFC 5382, REQ-4).
       if (!flow::is_initial_syn(context.segment.flags) && acquire_remote_error_token()) {
@@ -49,7 +53,14 @@ bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
       }
       break;
     case flow::Verdict::StaleConnection:
-      record_stale_peer(context, packet, parsed);
+      if (!avoid_collision(context)) {
+        if (flow::may_see_stale_segment(context.flow.control)) {
+          rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
+          finish_inbound(packet);
+          break;
+        }
+        record_stale_peer(context, packet, parsed);
+      }
       [[fallthrough]];
     case flow::Verdict::OutOfWindow:
       host_.count_drop(DropReason::TcpOutOfWindow);
@@ -60,6 +71,44 @@ bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
       break;
   }
   return true;
+}
+
+bool Vm::translate_verified_reply(flow::Context& context, Packet& packet,
+                                  const ParsedPacket& parsed) {
+  const std::optional<std::uint64_t> digest =
+      compute_request_digest(kInbound, packet.get_bytes(), parsed, get_state().hash_seed);
+  if (!digest || !verified_flows_.record_reply(context, *digest)) {
+    record_held_packet(context);
+    return false;
+  }
+  if (view_header<Ipv4Header>(packet.data).ttl <= 1) {
+    host_.count_drop(DropReason::TtlExpired);
+  } else {
+    rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
+    finish_inbound(packet);
+  }
+  return true;
+}
+
+/// Ends the opening flow, so that the VM's repeated SYN gets another port.
+bool Vm::avoid_collision(flow::Context& context) {
+  const auto [may_be_live, live_flow] =
+      collision_detector_.find_connection(context, host_.current_time);
+  flow::Control control = context.flow.control;
+  const FlowState old_state = control.state;
+  control.state = FlowState::Held;
+  control.time_ms = context.get_time_ms();
+  if (may_be_live && old_state == FlowState::Opening &&
+      flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
+    flow::record_transition(context, get_state(), old_state, FlowEvent::Reset);
+    request_syn_retransmission(host_.sink, config_.port_handle, context.flow);
+  }
+  // The load balancer may attribute the server's segments to the SYN until it sees the VM's next.
+  if (live_flow && live_flow->control.state == FlowState::Established &&
+      live_flow->control.guest_epoch == get_state().guest_epoch) {
+    request_acknowledgment(host_.sink, config_.port_handle, *live_flow);
+  }
+  return may_be_live;
 }
 
 /// The reset clears the peer's earlier connection. If the peer ignores it (RFC 1337), the VM's next

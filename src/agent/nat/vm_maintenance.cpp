@@ -69,6 +69,7 @@ void Vm::advance_sweep() {
   if (result) {
     sweep_result_ = *result;
     release_swept_epochs(*result);
+    verified_flows_.end_expired_flows();
     awaits_requested_sweep_ = false;
     downtime_ = {};
     flow::store_shared(get_state().peak_tuple_count, result->tuple_count);
@@ -122,24 +123,26 @@ PortCensus Vm::take_census() {
   if (flow::load_shared(state.record_count) <= 0 || flow::is_dns_server_set_full(dns_server_bits)) {
     flow::store_shared(state.dns_server_bits, 0);
   }
-  return {.tuple_count = tuple_count,
-          .busy_count = sweep_result_.busy_count + tuple_count -
-                        std::min(tuple_count, sweep_result_.tuple_count),
-          .is_tcp_busiest = sweep_result_.is_tcp_busiest,
-          .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
-                                 sweep_result_.tuple_count + sweep_result_.busy_count != 0,
-          .unavailable_count = count_unavailable_ports(),
-          .event_count = demand_count - std::exchange(demand_count_, demand_count),
-          .fragmented_count = std::exchange(fragmented_count_, 0),
-          .identification_count = identification_count -
-                                  std::exchange(census_identification_count_, identification_count),
-          .dns_server_count = flow::count_dns_servers(dns_server_bits),
-          .pending_count = static_cast<std::uint32_t>(
-              std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
-          .open_block_count = ports_.get_open_count(),
-          .active_block_count = ports_.get_active_count(),
-          .probation_block_count = ports_.get_probation_count(),
-          .floor_lease_count = ports_.get_floor_lease_count()};
+  return {
+      .tuple_count = tuple_count,
+      .busy_count =
+          sweep_result_.busy_count + tuple_count - std::min(tuple_count, sweep_result_.tuple_count),
+      .live_count = static_cast<std::uint32_t>(std::max(flow::load_shared(state.live_count), 0)),
+      .is_tcp_busiest = sweep_result_.is_tcp_busiest,
+      .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
+                             sweep_result_.tuple_count + sweep_result_.busy_count != 0,
+      .unavailable_count = count_unavailable_ports(),
+      .event_count = demand_count - std::exchange(demand_count_, demand_count),
+      .fragmented_count = std::exchange(fragmented_count_, 0),
+      .identification_count =
+          identification_count - std::exchange(census_identification_count_, identification_count),
+      .dns_server_count = flow::count_dns_servers(dns_server_bits),
+      .pending_count = static_cast<std::uint32_t>(
+          std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
+      .open_block_count = ports_.get_open_count(),
+      .active_block_count = ports_.get_active_count(),
+      .probation_block_count = ports_.get_probation_count(),
+      .floor_lease_count = ports_.get_floor_lease_count()};
 }
 
 void Vm::update_demand() {
@@ -285,6 +288,7 @@ void Vm::update_flow_limit() {
       has_own_limit && !is_partial ? RefusalReason::VmFlowLimit : RefusalReason::FlowTableFull;
   state.max_live_count = clamp_count(is_partial ? live_count_ + allowance : limit);
   state.live_threshold = is_partial ? clamp_count(live_count_ + allowance / 2) : INT32_MAX;
+  state.live_threshold = std::min(state.live_threshold, planner_.get_live_threshold());
 }
 
 /// A timeout ends late by one interval at most: a thirtieth of the shortest one, or an eighth where
@@ -326,6 +330,7 @@ void Vm::schedule_work() {
   const bool has_work = flow::load_shared(get_state().record_count) > 0 || planner_.is_decaying() ||
                         ports_.has_closed_range() || ports_.get_probation_count() != 0 ||
                         tables_.is_moving() || current_time < resize_time_ ||
+                        sweep_.is_recount_pending() ||
                         sweep_result_.tuple_count + sweep_result_.busy_count != 0;
   if (has_work) {
     const Duration interval = get_sweep_interval();

@@ -5,6 +5,7 @@
 #include "agent/flow/identification.h"
 #include "agent/nat/error_replies.h"
 #include "agent/nat/packet_rewrite.h"
+#include "agent/nat/request_digest.h"
 #include "packet/checksum.h"
 
 namespace blocknat::nat {
@@ -119,7 +120,13 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
     result = flow::open_flow(context, state, true);
   }
   if (result == flow::OpenResult::NeedsPort) {
+    if (find_obstacle({kNoDeadline, parsed})) {
+      permit_eviction(parsed.protocol);
+    }
     result = search_all_ports(context);
+  }
+  if (result == flow::OpenResult::NeedsPort && ports_.get_probation_count() != 0) {
+    result = open_verified_flow(context, packet, parsed);
   }
   switch (result) {
     case flow::OpenResult::Opened:
@@ -187,7 +194,9 @@ bool Vm::count_to_port_limit(flow::Context context, bool has_budget) {
 }
 
 flow::OpenResult Vm::search_all_ports(flow::Context& context) {
-  flow::PortSearch search = flow::start_port_search(context, get_state());
+  flow::PortSearch search{.result = flow::OpenResult::NeedsPort};
+  flow::start_search_stage(&context, &search,
+                           static_cast<std::uint32_t>(flow::SearchStage::AllPorts));
   const std::uint32_t port_count = flow::get_port_count(get_state(), IpProtocol::Tcp) +
                                    flow::get_port_count(get_state(), IpProtocol::Udp);
   if (port_count > std::exchange(searched_port_count_, port_count)) {
@@ -216,13 +225,36 @@ flow::OpenResult Vm::search_all_ports(flow::Context& context) {
   std::uint32_t count = 0;
   while (count < search.port_count &&
          flow::try_port(&context, &search,
-                        (search.first_position + count * stride) % search.port_count) == 0) {
+                        (search.first_index + count * stride) % search.port_count) == 0) {
     ++count;
   }
   search_time_ =
       std::max(search_time_, host_.current_time) +
       count * (count == search.port_count ? kFailedSearchIntervalPerPort : kSearchIntervalPerPort);
   return search.result;
+}
+
+flow::OpenResult Vm::open_verified_flow(flow::Context& context, const Packet& packet,
+                                        const ParsedPacket& parsed) {
+  const std::optional<std::uint64_t> digest =
+      compute_request_digest(kOutbound, packet.get_bytes(), parsed, get_state().hash_seed);
+  if (!digest) {
+    return flow::OpenResult::NeedsPort;
+  }
+  const flow::OpenResult result = verified_flows_.record_request(context, *digest);
+  // A block without a probation would serve the VM's other UDP too, and without the agent.
+  if (result == flow::OpenResult::Opened && !pool_status_.lacks_ready_blocks) {
+    planner_.record_shortage(parsed.protocol, host_.current_time);
+    request_evaluation();
+  }
+  return result;
+}
+
+bool Vm::permit_eviction(IpProtocol protocol) {
+  const bool was_permitted = get_state().may_evict_idle_flows;
+  is_out_of_ports_ |= protocol != IpProtocol::Tcp && has_guest_;
+  update_eviction_flag();
+  return get_state().may_evict_idle_flows != was_permitted;
 }
 
 /// Applies a router's TTL and MTU checks. Returns false if the packet was dropped.
@@ -345,6 +377,7 @@ void Vm::queue_packet(const Packet& packet, const ParsedPacket& parsed, bool nee
   const std::uint32_t cost = get_queue_cost(packet.length);
   // A VM may queue as much as remains free, so one VM never fills the queue.
   if (host_.pending_cost + pending_cost_ + cost > host_.options.max_pending_packets) {
+    permit_eviction(parsed.protocol);
     refuse_packet(packet.get_bytes(), parsed, RefusalReason::PendingQueueFull);
     return;
   }
@@ -367,13 +400,21 @@ void Vm::flush_pending_packets() {
 void Vm::process_pending_packets(bool should_retry) {
   pending_packets_.remove_if([&](PendingPacket& pending) {
     Outcome outcome = pending.needs_space ? Outcome::NeedsSpace : Outcome::NeedsPort;
-    // A later packet of the socket may have opened the flow, which a refusal would end.
-    if (should_retry || (find_obstacle(pending) && has_flow(pending.parsed))) {
+    const auto retry_packet = [&] {
       Packet packet = make_packet(pending.bytes);
       outcome = process_outbound(packet, pending.parsed, false);
       if (packet.should_forward) {
         host_.sink.send_to_border(packet.lease_id, pending.bytes);
       }
+    };
+    // A later packet of the socket may have opened the flow, which a refusal would end.
+    if (should_retry || (find_obstacle(pending) && has_flow(pending.parsed))) {
+      retry_packet();
+    }
+    if (outcome == Outcome::NeedsPort && find_obstacle(pending) &&
+        permit_eviction(pending.parsed.protocol)) {
+      should_retry = true;
+      retry_packet();
     }
     if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) {
       pending.needs_space = outcome == Outcome::NeedsSpace;

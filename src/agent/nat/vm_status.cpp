@@ -95,12 +95,15 @@ void Vm::add_destination_usage(std::vector<DestinationUsage>& usages) const {
 }
 
 bool Vm::visit_flows(const std::function<bool(const FlowInfo&)>& visit) const {
-  return std::ranges::all_of(std::array{0U, 1U}, [&](std::uint32_t table) {
-    return visit_records(tables_.get_buckets(table), [&](const flow::Flow& flow) {
-      return !flow::is_open(flow.control.state) ||
-             flow.control.guest_epoch != get_state().guest_epoch || visit(describe_flow(flow));
-    });
-  });
+  return verified_flows_.visit_flows([&](const flow::Flow& flow) {
+    return visit(describe_flow(flow));
+  }) && std::ranges::all_of(std::array{0U, 1U}, [&](std::uint32_t table) {
+           return visit_records(tables_.get_buckets(table), [&](const flow::Flow& flow) {
+             return !flow::is_open(flow.control.state) ||
+                    flow.control.guest_epoch != get_state().guest_epoch ||
+                    visit(describe_flow(flow));
+           });
+         });
 }
 
 void Vm::handle_flow_event(FlowEvent event, const flow::Flow& flow) {

@@ -1,6 +1,7 @@
 // The agent's tc programs. They open, track and translate the flows of TCP and UDP in the VMs'
 // tables, also while no daemon runs. Every other packet goes to the daemon unchanged.
 
+#include "agent/flow/port_search.h"
 #include "fastpath/bpf/border_failover.h"
 #include "fastpath/bpf/bridge_port.h"
 #include "fastpath/bpf/control_frames.h"
@@ -185,12 +186,17 @@ BLOCKNAT_BPF_FUNCTION int open_outbound(flow::Context* context) {
                                         : flow::OpenResult::NeedsPort);
 }
 
-/// Marks the flow for which track_inbound has returned StaleConnection. After a failure, the answer
-/// to the VM's next SYN tries again.
-BLOCKNAT_BPF_FUNCTION int mark_stale_peer(flow::Context* context) {
-  flow::Flow* record = context != nullptr ? flow::find_record(*context, context->slot) : nullptr;
+/// Stands in for a dead daemon after track_inbound has returned StaleConnection. Returns 1 if the
+/// VM may reset that connection, because its flows each have a port. Otherwise it marks the flow;
+/// after a failure, the answer to the VM's next SYN tries again.
+BLOCKNAT_BPF_FUNCTION int handle_stale_peer(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  flow::Flow* record = vm != nullptr ? flow::find_record(*context, context->slot) : nullptr;
   if (record == nullptr || context->flow.control.state != flow::FlowState::Opening) {
     return 0;
+  }
+  if (flow::may_see_stale_segment(context->flow.control) && flow::tracks_used_ports(*vm)) {
+    return 1;
   }
   flow::Control control = context->flow.control;
   control.flags |= flow::kHasUnansweredStalePeer;
@@ -487,10 +493,9 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
     return handle_failed_check(check);
   }
   if (const auto verdict = static_cast<flow::Verdict>(track_inbound(&state.context));
-      verdict != flow::Verdict::Forward) {
-    if (verdict == flow::Verdict::StaleConnection && is_daemon_dead(settings, state)) {
-      mark_stale_peer(&state.context);
-    }
+      verdict != flow::Verdict::Forward &&
+      (verdict != flow::Verdict::StaleConnection || !is_daemon_dead(settings, state) ||
+       handle_stale_peer(&state.context) == 0)) {
     return verdict == flow::Verdict::NoFlow ? kNoFlow
                                             : pass_to_daemon(SlowPathReason::FlowMismatch);
   }

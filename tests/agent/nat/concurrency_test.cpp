@@ -6,7 +6,7 @@
 #include <set>
 #include <thread>
 
-#include "agent/flow/opening.h"
+#include "agent/flow/port_search.h"
 #include "tests/agent/nat/translator_fixture.h"
 
 namespace blocknat::nat {

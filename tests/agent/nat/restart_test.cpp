@@ -25,6 +25,54 @@ TEST_F(RestartTest, KeepsFlowsAndCounters) {
   EXPECT_TRUE(send_datagram(vm, 2));
 }
 
+TEST_F(RestartTest, RecountsWhatAKilledAgentHasMiscounted) {
+  for (const int error : {3, -3}) {
+    for (const std::size_t flow_count : {0, 3, 5}) {
+      SCOPED_TRACE(testing::Message() << "error=" << error << " flow_count=" << flow_count);
+      gateway.max_flows_per_vm = 20;
+      reset_translator();
+      grant_blocks(1);
+      open_udp_flows(vm, flow_count);
+      flow::VmState& state = *store->find_state(vm);
+      const std::span buckets(store->find_table(vm, state.tables.current_table),
+                              state.tables.bucket_count);
+      state.live_count += error;
+      state.record_count += error;
+      buckets[1].destinations.tuple_count += error;
+
+      restart_translator();
+      advance_time(kSweepDelay);
+
+      EXPECT_EQ(state.live_count, flow_count);
+      EXPECT_EQ(state.record_count, flow_count);
+      std::int32_t tuple_count = 0;
+      for (const flow::Bucket& bucket : buckets) {
+        tuple_count += bucket.destinations.tuple_count;
+      }
+      EXPECT_EQ(tuple_count, flow_count);
+      EXPECT_EQ(open_udp_flows(vm, 30).size(), 20 - flow_count);
+    }
+  }
+}
+
+TEST_F(RestartTest, RecountAllowsForFlowsThatOpenDuringTheSweep) {
+  options.min_bucket_count = 2048;
+  reset_translator();
+  grant_blocks(1);
+  flow::VmState& state = *store->find_state(vm);
+  state.live_count += 100;
+  restart_translator();
+  for (std::uint16_t port = 1; port <= 200; ++port) {
+    ASSERT_TRUE(send_datagram(vm, port, {kServer.address, port}));
+    advance_time(kSliceInterval);
+    ASSERT_GE(state.live_count, port);
+  }
+  EXPECT_LT(state.live_count, 200 + 20);
+  advance_time(2 * kSweepDelay);
+  EXPECT_EQ(state.live_count, 200);
+  EXPECT_EQ(state.record_count, 200);
+}
+
 TEST_F(RestartTest, TimeWithoutAnAgentDoesNotEndAHold) {
   grant_blocks(1);
   ASSERT_TRUE(send_datagram(vm, 1));

@@ -71,7 +71,8 @@ def test_periodic_peer_of_a_rebooted_host_reaches_no_other_vm(start_region):
     new_endpoints = set()
 
     def count_flows_in_subscribed_blocks():
-        new_endpoints.update(peer.open_flows("new", 2000))
+        # UDP reaches a VM's last blocks only with flows on half of its ports.
+        new_endpoints.update(peer.open_flows("new", 40000))
         return sum(port // GATEWAY["block_size"] in subscribed_blocks for _, port in new_endpoints)
 
     # The grant follows a round, so a probation of reuse_delay would end before the next one.

@@ -1,11 +1,12 @@
-"""Reloads of the agent that are more frequent than a probation do not keep a block from UDP and ICMP (S11)."""
+"""Reloads of the agent that are more frequent than a probation do not keep a block from UDP (S11)."""
 
 import json
 import time
 
+from attachments import UdpFlow
+from datagram_flows import open_udp_socket
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vm, list_leases, reload_agent
-from tcp_pairs import SERVER_ADDRESS
 
 GATEWAY = declare_gateway("shop", udp_timeout="6s", icmp_timeout="1s", reuse_delay="1s")
 RELOAD_INTERVAL = 3
@@ -22,10 +23,10 @@ def test_probation_ends_between_frequent_reloads(start_region, tmp_path):
         return result.returncode == 0 and any(lease["id"] > old_lease_id
                                               for lease in json.loads(result.stdout)["leases"])
 
-    def reload_and_ping():
+    def reload_and_send():
         reload_agent(cluster)
         time.sleep(RELOAD_INTERVAL)
-        return cluster.run_in("web", "ping", "-c1", "-W1", SERVER_ADDRESS, check=False).returncode == 0
+        return UdpFlow(cluster, open_udp_socket(cluster, "web")).passes_both()
 
     wait_until(has_new_lease, 60, "a lease after the restore")
-    wait_until(reload_and_ping, 60, "an echo reply after the probation")
+    wait_until(reload_and_send, 60, "a UDP reply after the probation")

@@ -1,5 +1,6 @@
 """Port allocation, limits and reuse."""
 
+import itertools
 import os
 import select
 import signal
@@ -68,8 +69,10 @@ def test_step_from_idle_loses_no_syn_and_blocks_return(private_endpoints):
 
 def test_sockets_that_share_a_public_port_can_reach_one_destination(endpoints):
     sockets_by_endpoint = {}
-    for client in endpoints.create_sockets("other-tenant", 300, UDP):
-        public_endpoint = exchange_datagram(client, endpoints.create_server(UDP))
+    # A VM shares no port until it has several hundred flows.
+    servers = [endpoints.create_server(UDP) for _ in range(8)]
+    for client, server in itertools.product(endpoints.create_sockets("other-tenant", 300, UDP), servers):
+        public_endpoint = exchange_datagram(client, server)
         other_client = sockets_by_endpoint.setdefault(public_endpoint, client)
         if other_client is not client:
             break

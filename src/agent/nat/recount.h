@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "agent/flow/used_ports.h"
+#include "agent/nat/flow_tables.h"
+
+namespace blocknat::nat {
+
+/// Compares what a VM's memory derives from its records with the records that a sweep has left, and
+/// corrects it. An agent that was killed may have changed a record without its counters.
+class Recount {
+ public:
+  /// The counters are checked only if an earlier agent has used `tables`.
+  explicit Recount(const FlowTables& tables)
+      : tables_(tables), is_pending_(tables.get_state().vm_id != 0) {}
+
+  /// Returns true until a sweep during which nothing changed has confirmed the counters.
+  bool is_pending() const { return is_pending_; }
+  void start_sweep();
+  void count_record(const flow::Flow& flow);
+  void finish_sweep();
+
+ private:
+  using PortWords = std::array<std::uint64_t, flow::kUsedPortWordCount>;
+  struct Counters {
+    std::uint64_t created_count = 0;
+    std::int32_t live_count = 0;
+    std::int32_t record_count = 0;
+
+    bool operator==(const Counters&) const = default;
+  };
+
+  Counters load_counters() const;
+  void correct_used_ports() const;
+  /// Returns true if the counters were right for certain.
+  bool correct_counters() const;
+
+  const FlowTables& tables_;
+  bool is_pending_;
+  bool counts_used_ports_ = false;
+  PortWords initial_port_words_{};
+  PortWords found_port_words_{};
+  Counters initial_counters_;
+  Counters found_counters_;
+  /// By bucket. Empty unless this sweep checks the counters.
+  std::vector<std::int32_t> found_tuple_counts_;
+};
+
+}  // namespace blocknat::nat
