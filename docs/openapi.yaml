@@ -932,6 +932,7 @@ components:
         max_connection_rate_per_vm: {type: integer, default: 0}
         reuse_delay: {$ref: '#/components/schemas/Duration', default: 60s}
         tcp_established_timeout: {$ref: '#/components/schemas/Duration', default: 7440s}
+        stream_reuse_delay: {$ref: '#/components/schemas/Duration', default: 24h}
         tcp_transitory_timeout: {$ref: '#/components/schemas/Duration', default: 60s}
         udp_timeout: {$ref: '#/components/schemas/Duration', default: 120s}
         icmp_timeout: {$ref: '#/components/schemas/Duration', default: 60s}

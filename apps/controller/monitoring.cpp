@@ -23,6 +23,9 @@ void collect_activity_metrics(const ControllerCore& core, const TransitionCounte
                       statistics.border_snapshot_count);
   metrics.add_counter("blocknat_controller_takeovers_total", "Attempts to become the leader",
                       statistics.takeover_count);
+  metrics.add_gauge("blocknat_controller_long_holds",
+                    "Long holds in the log, each for one destination and up to 64 ports",
+                    core.get_state().get_long_holds().get_holds().get_hold_count());
   for (const BlockState state : api::kBlockStates) {
     metrics.add_counter("blocknat_controller_block_transitions_total",
                         "Blocks that entered each state", transitions.get_count(state),

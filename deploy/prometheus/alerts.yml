@@ -61,7 +61,7 @@ groups:
       - alert: BlocknatHostRefusingConnections
         expr: >-
           rate(blocknat_agent_refusals_total{
-            reason=~"control_plane_down|grant_timeout|pending_queue_full|flow_table_full|overloaded|block_probation|unsaved_guest"
+            reason=~"control_plane_down|grant_timeout|pending_queue_full|flow_table_full|overloaded|block_probation|stream_hold|unsaved_guest"
           }[1m]) > 0
         for: 2m
         labels: {severity: critical}

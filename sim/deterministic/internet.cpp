@@ -37,6 +37,7 @@ void Internet::receive_packet(std::span<const std::uint8_t> bytes) {
         "corrupt_packet: the server received a malformed or untranslated packet");
   } else if (request->flow_id != 0) {
     check_binding(*request);
+    get_world().streams.check_request(*request);
     get_world().workload.record_public_endpoint(request->flow_id, request->source);
     send_replies(*request);
   }

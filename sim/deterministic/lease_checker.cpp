@@ -119,6 +119,9 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
   if (!record_revision(state)) {
     return;
   }
+  if (std::ranges::any_of(entry.entry.records(), &proto::LogRecord::has_revoke_all)) {
+    world_.streams.forget_lost_streams();
+  }
   for (const BlockChange& change : changes.blocks) {
     world_.trace("revision {}: lease {} of host {} on {}:{} is {}", to_string(entry.revision),
                  change.lease_id.get_value(), change.host_id.get_value(),
@@ -129,6 +132,8 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
           state.get_resources().get_hosts().find_by_uid(change.host_id.get_value())->name();
       host_grants_[host_name].push_back(change);
       lease_origins_[change.lease_id] = {{host_name, change.key}, entry.revision.sequence};
+    } else if (change.state == BlockState::Free && change.previous_state == BlockState::Leased) {
+      world_.streams.record_release(change.lease_id);
     } else if (change.state == BlockState::Quarantined &&
                has_quarantine_record(entry.entry, change.key)) {
       // After a forced cold start, `change` names no lease.

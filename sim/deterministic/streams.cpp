@@ -6,6 +6,9 @@ namespace blocknat::deterministic {
 namespace {
 
 constexpr Duration kStreamDuration = 20s;
+/// These streams have the first pattern, and lose their packets after kHeardPacketCount.
+constexpr std::uint32_t kFlowsPerLostStream = 4;
+constexpr int kHeardPacketCount = 10;
 
 struct Pattern {
   Duration packet_interval;
@@ -28,11 +31,48 @@ void Streams::record_arrival(const TaggedPacket& packet) {
   missed_counts_.at(packet.flow_id) = 0;
 }
 
+void Streams::record_delivery(const TaggedPacket& packet, Endpoint public_endpoint,
+                              LeaseId lease_id) {
+  if (packet.flow_id % kFlowsPerLostStream == 0 && has_stream(packet.flow_id) &&
+      ++delivery_counts_[packet.flow_id] == kHeardPacketCount) {
+    lost_streams_[{public_endpoint, packet.protocol}] = {packet.flow_id, lease_id,
+                                                         world_.scheduler.get_time()};
+  }
+}
+
+void Streams::record_release(LeaseId lease_id) {
+  for (auto& [tuple, stream] : lost_streams_) {
+    if (stream.lease_id == lease_id) {
+      stream.is_released = true;
+      world_.count_event("lost streams on released blocks");
+    }
+  }
+}
+
+void Streams::check_request(const TaggedPacket& request) {
+  const auto entry = lost_streams_.find({request.source, request.protocol});
+  if (entry == lost_streams_.end()) {
+    return;
+  }
+  // The hold counts from the agent's last evidence, which a stall may have kept from later packets.
+  constexpr Duration kMargin = 2s;
+  const LostStream& stream = entry->second;
+  if (stream.is_released &&
+      world_.scheduler.get_time() < stream.last_delivery_time + kStreamReuseDelay - kMargin &&
+      world_.workload.get_interface(stream.flow_id) !=
+          world_.workload.get_interface(request.flow_id)) {
+    world_.report_violation("stream_reused: flow {} uses {} {} of another VM's stream {}",
+                            request.flow_id, to_string(request.protocol), to_string(request.source),
+                            stream.flow_id);
+  }
+}
+
 void Streams::continue_stream(const TaggedPacket& reply, Duration end_time) {
   const Pattern& pattern = kPatterns[reply.flow_id % std::size(kPatterns)];
   const bool has_holder = std::ranges::any_of(
       world_.hosts, [&](const HostNode& host) { return host.holds_endpoint(reply.destination); });
   if (world_.scheduler.get_time() >= end_time ||
+      delivery_counts_[reply.flow_id] >= kHeardPacketCount ||
       (has_holder && missed_counts_.at(reply.flow_id)++ == pattern.max_missed_count)) {
     missed_counts_.erase(reply.flow_id);
     return;

@@ -78,6 +78,9 @@ void Workload::receive_packet(const std::string& interface, std::span<const std:
       handle_rejection(*flows[flow_index]);
     }
   } else if (packet->flow_id == flows[flow_index]->id) {
+    if (const Flow& flow = *flows[flow_index]; flow.state == State::Ended) {
+      world_.streams.record_delivery(*packet, flow.public_endpoint, flow.lease_id);
+    }
     handle_reply(*flows[flow_index], packet->tcp_flags);
   } else if (const Flow& earlier = flows_.at(packet->flow_id - 1);
              earlier.interface == interface && !is_protected(earlier)) {

@@ -16,6 +16,7 @@ namespace blocknat::deterministic {
 
 inline constexpr Duration kHostTimeout = 2s;
 inline constexpr Duration kReuseDelay = 1s;
+inline constexpr Duration kStreamReuseDelay = 15s;
 /// The UDP and ICMP idle timeout.
 inline constexpr Duration kDatagramTimeout = 1s;
 /// A border daemon discards the packets that were queued during a longer stall.

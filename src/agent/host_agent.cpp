@@ -31,7 +31,8 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       registration_(combine_hashes(options.seed, 2), std::move(options.dead_process_nonces)),
       session_(combine_hashes(options.seed, 4)),
       vms_(index, translator_, services.ports, services.environment),
-      leases_(translator_),
+      long_holds_(translator_, combine_hashes(options.seed, 11)),
+      leases_(translator_, long_holds_),
       demands_(translator_),
       scheduler_(combine_hashes(options.seed, 3), current_time),
       addresses_(combine_hashes(options.seed, 7)),
@@ -77,6 +78,7 @@ void HostAgent::handle_update(const proto::AgentUpdate& update, MonotonicTime cu
   }
   apply_changes(*changes, current_time);
   if (is_registered()) {
+    long_holds_.confirm_batch(update.long_hold_batch_id());
     demands_.apply_pool_status(update, view_.get_config(), current_time);
   }
 }
@@ -168,6 +170,13 @@ void HostAgent::report_error(const Error& error) {
   services_.environment.log_event(fmt::format("host={}: {}", name_, error.message));
 }
 
+void HostAgent::save_long_holds() {
+  // A checkpoint without an incarnation cannot be resumed.
+  if (is_registered()) {
+    save_checkpoint();
+  }
+}
+
 void HostAgent::save_checkpoint() {
   if (own_table_store_) {
     return;
@@ -177,6 +186,7 @@ void HostAgent::save_checkpoint() {
   registration_.export_state(checkpoint);
   *checkpoint.mutable_view() = view_.export_update();
   leases_.export_state(checkpoint);
+  long_holds_.export_state(checkpoint);
   witness_.export_state(checkpoint);
   partial_losses_.export_state(checkpoint);
   checkpoint.set_has_returned_probe(addresses_.has_answer());
@@ -202,6 +212,7 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
     translator_.set_min_hold_duration(PartialLossMonitor::kMaxHoldDuration, kMaxTransitTime);
   }
   apply_tunnel_config();
+  long_holds_.import_state(checkpoint, current_time);
   vms_.apply_config(view_.get_config(), current_time);
   leases_.import_state(checkpoint, probe_.revision, current_time);
   // The predecessor may have died while it applied the view.
@@ -242,6 +253,7 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
   const Registration::Change change = registration_.observe_view(view_, current_time);
   if (change == Registration::Change::Registered) {
     witness_.record_registration(probe_.revision);
+    long_holds_.report_all_holds();
   }
   const bool has_new_config =
       std::exchange(has_stored_declaration_, false) || changes.config_changed;
@@ -338,6 +350,9 @@ void HostAgent::add_query_result(const QueryScheduler::Query& query, MonotonicTi
 }
 
 void HostAgent::collect_translator_changes(MonotonicTime current_time) {
+  if (can_report_long_holds() && long_holds_.collect_holds(current_time)) {
+    scheduler_.record_new_request();
+  }
   const bool has_new_release = leases_.collect_releases(current_time);
   if (!has_new_release && !translator_.has_control_update()) {
     return;
@@ -351,9 +366,10 @@ void HostAgent::collect_translator_changes(MonotonicTime current_time) {
 }
 
 RequestStatus HostAgent::get_request_status(MonotonicTime current_time) const {
-  const bool has_request =
-      is_registered() ? demands_.has_grantable_demand() || leases_.has_unconfirmed_releases()
-                      : registration_.is_requesting(current_time);
+  const bool has_request = is_registered() ? demands_.has_grantable_demand() ||
+                                                 leases_.has_unconfirmed_releases() ||
+                                                 long_holds_.has_unconfirmed_batch()
+                                           : registration_.is_requesting(current_time);
   return {.has_request = has_request,
           .is_urgent = !is_registered() || demands_.has_urgent_demand(),
           .has_unanswered_request = session_.has_unanswered_request(),
@@ -381,7 +397,8 @@ void HostAgent::send_report(MonotonicTime current_time) {
   view_.fill_report(report);
   if (is_registered()) {
     demands_.fill_report(report);
-    leases_.fill_report(report);
+    long_holds_.fill_report(report, current_time);
+    leases_.fill_report(report, /*awaits_long_holds=*/can_report_long_holds());
   }
   for (proto::AgentQueryResult& result : std::exchange(query_results_, {})) {
     *report.add_query_results() = std::move(result);

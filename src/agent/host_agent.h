@@ -8,6 +8,7 @@
 #include "agent/demand_reporter.h"
 #include "agent/direct_egress.h"
 #include "agent/lease_reconciler.h"
+#include "agent/long_hold_reporter.h"
 #include "agent/nat/heap_table_store.h"
 #include "agent/partial_loss_monitor.h"
 #include "agent/query_scheduler.h"
@@ -98,6 +99,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
   void report_error(const Error& error) override;
+  void save_long_holds() override;
 
   /// Continues the incarnation of a predecessor's last checkpoint, with the flows in the table
   /// store (S0). Requires a new HostAgent, which must be discarded after an error.
@@ -131,6 +133,9 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void handle_registration(MonotonicTime current_time);
   void apply_lease_changes(const HostViewChanges& changes, MonotonicTime current_time);
   void apply_tunnel_config();
+  bool can_report_long_holds() const {
+    return is_registered() && has_feature(view_.get_enabled_features(), Feature::LongHolds);
+  }
   /// Call it before a change of the view, the incarnation or the leases has any effect outside this
   /// object, so that a successor never knows less than its predecessor has used or said (S6).
   void save_checkpoint();
@@ -163,6 +168,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   Registration registration_;
   SessionMonitor session_;
   VmReconciler vms_;
+  LongHoldReporter long_holds_;
   LeaseReconciler leases_;
   DemandReporter demands_;
   ReportScheduler scheduler_;

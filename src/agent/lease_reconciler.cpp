@@ -23,7 +23,8 @@ nat::LeaseConfig to_lease_config(const proto::Lease& lease) {
                           .port_count = static_cast<std::uint16_t>(lease.port_count()),
                           .state = to_lease_state(lease.state()),
                           .needs_probation = lease.needs_probation(),
-                          .min_probation = lease.probation_ms() * 1ms};
+                          .min_probation = lease.probation_ms() * 1ms,
+                          .is_reissued = lease.is_reissued()};
   for (const std::uint64_t vm_id : lease.vm_ids()) {
     config.vm_ids.emplace_back(vm_id);
   }
@@ -43,6 +44,8 @@ void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPositio
   if (is_new && lease.needs_probation()) {
     max_probation_revision_ = revision;
   }
+  long_holds_.import_lease(lease, current_time);
+  entry->second.lease.clear_long_holds();
   entry->second.lease.set_state(lease.state());
   nat::LeaseConfig config = to_lease_config(entry->second.lease);
   config.reverses_withdrawal =
@@ -147,12 +150,18 @@ bool LeaseReconciler::collect_releases(MonotonicTime current_time) {
   return has_new_release;
 }
 
-void LeaseReconciler::fill_report(proto::AgentReport& report) const {
+void LeaseReconciler::fill_report(proto::AgentReport& report, bool awaits_long_holds) const {
   for (const LeaseId lease_id : released_ids_) {
     if (report.released_leases_size() == kMaxReleasesPerReport) {
       break;
     }
     const proto::Lease& lease = leases_.at(lease_id).lease;
+    if (awaits_long_holds &&
+        translator_.get_long_holds().has_unconfirmed_hold(
+            {Ipv4Address(lease.address()), static_cast<std::uint16_t>(lease.first_port())},
+            lease.port_count())) {
+      continue;
+    }
     proto::ReleasedLease& released = *report.add_released_leases();
     released.set_lease_id(lease.lease_id());
     released.set_address(lease.address());

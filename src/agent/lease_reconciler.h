@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "agent/long_hold_reporter.h"
 #include "agent/nat/translator.h"
 #include "protocol/handover.pb.h"
 #include "protocol/tunnel.h"
@@ -28,7 +29,8 @@ class LeaseReconciler {
     std::optional<MonotonicTime> unrouted_time;
   };
 
-  explicit LeaseReconciler(nat::Translator& translator) : translator_(translator) {}
+  LeaseReconciler(nat::Translator& translator, LongHoldReporter& long_holds)
+      : translator_(translator), long_holds_(long_holds) {}
 
   /// Applies a lease that is new, or has a new state, at `revision`. A withdrawn lease is usable
   /// again if its address has returned to the gateway before its release.
@@ -55,8 +57,9 @@ class LeaseReconciler {
   /// Records the leases that the translator has given up. Returns true if any must be reported.
   /// The caller then saves all leases, so a host with very many collects them less often.
   bool collect_releases(MonotonicTime current_time);
-  /// Sets `released_leases` of `report`.
-  void fill_report(proto::AgentReport& report) const;
+  /// Sets `released_leases` of `report`. With `awaits_long_holds`, a release waits until the log
+  /// has the long holds of its block (S6).
+  void fill_report(proto::AgentReport& report, bool awaits_long_holds) const;
   bool is_released(LeaseId lease_id) const { return released_ids_.contains(lease_id); }
   bool has_unconfirmed_releases() const { return !released_ids_.empty(); }
 
@@ -73,6 +76,7 @@ class LeaseReconciler {
   void record_unrouted_time(tunnel::LogPosition border_revision, MonotonicTime current_time);
 
   nat::Translator& translator_;
+  LongHoldReporter& long_holds_;
   std::map<LeaseId, HeldLease> leases_;
   /// A subset of the keys of `leases_`.
   std::set<LeaseId> released_ids_;

@@ -1,6 +1,8 @@
 #include "agent/vm_reconciler.h"
 
 #include "state/resources/block_layout.h"
+#include "state/resources/defaults.h"
+#include "state/resources/vm_interface.h"
 
 namespace blocknat::agent {
 namespace {
@@ -23,7 +25,9 @@ nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
                        .gateway_id = GatewayId(vm.gateway_uid()),
                        .address = Ipv4Address(vm.address()),
                        .port_handle = attachment.port,
-                       .is_suspended = vm.suspended()};
+                       .is_suspended = vm.suspended(),
+                       .has_declared_guest = !vm.guest_id().empty() ||
+                                             parse_datagram_interface(vm.interface()).has_value()};
   for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {
     config.additional_prefixes.push_back(make_prefix(prefix.address(), prefix.length()));
   }
@@ -46,6 +50,7 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
           .max_flows_per_vm = gateway.max_flows_per_vm(),
           .max_connection_rate_per_vm = gateway.max_connection_rate_per_vm(),
           .reuse_delay = gateway.reuse_delay_ms() * 1ms,
+          .stream_reuse_delay = get_stream_reuse_delay(gateway),
           .tcp_established_timeout = gateway.tcp_established_timeout_ms() * 1ms,
           .tcp_transitory_timeout = gateway.tcp_transitory_timeout_ms() * 1ms,
           .udp_timeout = gateway.udp_timeout_ms() * 1ms,

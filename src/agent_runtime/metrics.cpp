@@ -68,6 +68,11 @@ void collect_traffic_metrics(const MonitoredComponents& components, MetricsWrite
                     }));
   metrics.add_gauge("blocknat_agent_held_tuples", "Tuples held for the reuse delay.",
                     sum_translators(core, &TranslatorCounters::held_tuple_count));
+  metrics.add_counter("blocknat_agent_long_holds_total",
+                      "Tuples of streams whose long holds have started or been restarted.",
+                      sum_hosts(core, [](const HostAgent& host) {
+                        return host.get_translator().get_long_holds().get_started_count();
+                      }));
   const auto add_refusals = [&](std::string_view reason, std::uint64_t count) {
     metrics.add_counter("blocknat_agent_refusals_total", "Connections refused explicitly.", count,
                         {{"reason", std::string(reason)}});

@@ -29,6 +29,8 @@ inline constexpr auto kGatewayOptions = [] {
       {"max_connection_rate_per_vm", Count, &Gateway::max_connection_rate_per_vm,
        &Gateway::set_max_connection_rate_per_vm},
       {"reuse_delay", Milliseconds, &Gateway::reuse_delay_ms, &Gateway::set_reuse_delay_ms},
+      {"stream_reuse_delay", Milliseconds, &Gateway::stream_reuse_delay_ms,
+       &Gateway::set_stream_reuse_delay_ms},
       {"tcp_established_timeout", Milliseconds, &Gateway::tcp_established_timeout_ms,
        &Gateway::set_tcp_established_timeout_ms},
       {"tcp_transitory_timeout", Milliseconds, &Gateway::tcp_transitory_timeout_ms,

@@ -98,6 +98,11 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
     case proto::LogRecord::kWitnessMarker:
       witness_marker_ = record.witness_marker();
       return {};
+    case proto::LogRecord::kLongHolds:
+      if (record.long_holds().has_batch()) {
+        output.long_hold_hosts.emplace_back(record.long_holds().batch().host_id());
+      }
+      return long_holds_.apply_record(record.long_holds());
     case proto::LogRecord::kHistoryLoss:
       history_loss_ = record.history_loss().evidence();
       return {};
@@ -203,6 +208,7 @@ void ClusterState::apply_deletion(const proto::ResourceReference& deletion, Stat
       const HostId host_id(host->uid());
       revoke_host_leases(host_id, /*skip_rounds=*/false, changes);
       incarnations_.erase(host_id);
+      long_holds_.forget_host(host_id);
       changes.hosts.push_back(host_id);
       changes.host_declarations_changed = true;
     }

@@ -12,6 +12,7 @@
 
 #include "protocol/log.pb.h"
 #include "state/lease_map.h"
+#include "state/long_hold_ledger.h"
 #include "state/resources/resource_set.h"
 #include "state/revision.h"
 
@@ -53,6 +54,8 @@ struct StateChanges {
   std::vector<Ipv4Address> addresses;
   /// Hosts whose declaration, VMs or incarnation changed.
   std::vector<HostId> hosts;
+  /// Hosts whose batch of long holds was committed.
+  std::vector<HostId> long_hold_hosts;
   /// Gateways whose declaration or assigned addresses changed.
   std::vector<GatewayId> gateways;
   /// Gateways whose VMs changed.
@@ -92,6 +95,7 @@ class ClusterState {
   const Revision& get_revision() const { return revision_; }
   const ResourceSet& get_resources() const { return resources_; }
   const LeaseMap& get_leases() const { return leases_; }
+  const LongHoldLedger& get_long_holds() const { return long_holds_; }
   /// Members carry their current declaration. A member that is no longer declared is drained.
   const proto::BorderMembership& get_border_membership() const { return border_membership_; }
   const proto::Border* find_member_border(std::string_view name) const;
@@ -154,6 +158,7 @@ class ClusterState {
   /// A cache: leases change far more often than resources.
   mutable std::shared_ptr<const EncodedResources> encoded_resources_;
   LeaseMap leases_;
+  LongHoldLedger long_holds_;
   boost::unordered_flat_map<HostId, Incarnation> incarnations_;
   std::map<Ipv4Address, AddressUse> inactive_addresses_;
   std::uint64_t next_lease_id_ = 1;

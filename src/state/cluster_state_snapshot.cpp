@@ -29,6 +29,7 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
   BLOCKNAT_ASSIGN_OR_RETURN(leases, LeaseMap::import_snapshot(snapshot));
   ClusterState state(scope);
   state.leases_ = std::move(leases);
+  BLOCKNAT_RETURN_IF_ERROR(state.long_holds_.import_snapshot(snapshot));
   state.revision_ = from_proto(snapshot.revision());
   state.resources_ = ResourceSet(snapshot.resources());
   for (const proto::IncarnationSnapshot& incarnation : snapshot.incarnations()) {
@@ -55,7 +56,11 @@ std::string ClusterState::encode_snapshot(StateScope scope, bool includes_releas
   const bool is_full = scope == StateScope::Full;
   const bool has_owners = is_full && has_feature(get_enabled_features(), Feature::VmLeases);
   snapshot.set_format_version(has_owners ? kOwnersFormatVersion : kLogFormatVersion);
+  if (is_full && has_feature(get_enabled_features(), Feature::LongHolds)) {
+    snapshot.set_format_version(kLongHoldsFormatVersion);
+  }
   *snapshot.mutable_revision() = to_proto(revision_);
+  long_holds_.export_snapshot(snapshot);
   leases_.export_snapshot(snapshot, /*includes_owners=*/is_full, includes_release_order);
   for (const auto& [host_id, incarnation] : incarnations_) {
     proto::IncarnationSnapshot& output = *snapshot.add_incarnations();

@@ -25,6 +25,8 @@ enum class Feature : std::uint8_t {
   VmPolicy = 8,
   /// A change of Vm.guest_id ends the attachment, and agents attach such a VM by its label.
   GuestIds = 12,
+  /// The log has the long holds of streams, and leases carry them.
+  LongHolds = 13,
 };
 
 struct FeatureDefinition {
@@ -43,6 +45,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::DirectEgress, .name = "direct_egress", .concerns_borders = true},
     {.feature = Feature::VmPolicy, .name = "vm_policy", .concerns_agents = true},
     {.feature = Feature::GuestIds, .name = "guest_ids", .concerns_agents = true},
+    {.feature = Feature::LongHolds, .name = "long_holds", .concerns_borders = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {

@@ -22,9 +22,9 @@ std::string to_string(const Revision& revision) {
 
 Status check_format_version(const proto::Snapshot& snapshot) {
   if (snapshot.format_version() < kLogFormatVersion ||
-      snapshot.format_version() > kOwnersFormatVersion) {
+      snapshot.format_version() > kLongHoldsFormatVersion) {
     return make_error("snapshot has format_version={}, expected {} to {}",
-                      snapshot.format_version(), kLogFormatVersion, kOwnersFormatVersion);
+                      snapshot.format_version(), kLogFormatVersion, kLongHoldsFormatVersion);
   }
   return {};
 }

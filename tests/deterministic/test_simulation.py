@@ -37,7 +37,9 @@ MUTATIONS = {
     "quarantine": ("early_grant", [
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
-        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation\)", "if (false)")]),
+        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if (")]),
+    "long_hold": ("stream_reused", [
+        ("src/agent/lease_reconciler.cpp", r"long_holds_\.import_lease\(.*\);", "")]),
     "request_digest": ("misdelivered", [
         ("src/agent/nat/verified_flows.cpp", r"other\.digest == digest && ", "")]),
     "egress_permit_wait": ("fenced_packet", [
@@ -101,7 +103,7 @@ def test_every_seed_keeps_the_invariants_and_recovers():
 
     assert result.returncode == 0, result.stdout + result.stderr
     for event in ["agents that resumed their flows", "blocks granted to another host",
-                  "packets sent past the borders",
+                  "packets sent past the borders", "lost streams on released blocks",
                   "established connections", "fence commands", "fenced leases",
                   "refused connections", "tuples reused by another VM", "rounds without a border",
                   "rounds without the witnesses", "border restarts without a controller",

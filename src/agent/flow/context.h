@@ -28,6 +28,8 @@ class FlowListener {
   virtual ~FlowListener() = default;
   virtual void handle_flow_event(FlowEvent event, const Flow& flow) = 0;
   virtual void handle_signal() = 0;
+  /// Returns true if the public tuple in `key` has a long hold of another guest.
+  virtual bool check_long_hold(const Key& /*key*/) { return false; }
 };
 
 /// The agent's mappings of one VM's memory.

@@ -9,9 +9,11 @@
 
 namespace blocknat::flow {
 
+/// The part of Control::flags that has the count.
+inline constexpr uint8_t kQueryCountMask = 0x7f;
 /// The count of a flow that has had more queries than it can track. It never changes again, so the
 /// flow lasts until its idle timeout.
-inline constexpr uint8_t kUnknownQueryCount = UINT8_MAX;
+inline constexpr uint8_t kUnknownQueryCount = kQueryCountMask;
 
 /// An index of TrackedWords. The IDs end before kStartTimeWord.
 inline constexpr uint32_t kFirstQueryWord = 1;
@@ -40,6 +42,14 @@ inline bool has_dns_query(Flow& flow, uint16_t query_id) {
   return is_found;
 }
 
+inline bool has_unanswered_dns_query(Flow& flow) {
+  bool is_found = (flow.control.flags & kQueryCountMask) == kUnknownQueryCount;
+  for (uint32_t index = kFirstQueryWord; index < kStartTimeWord; ++index) {
+    is_found |= is_query_word(load_shared(view_tracked_words(flow).values[index]));
+  }
+  return is_found;
+}
+
 inline void record_dns_query(Flow& flow, Control& control, uint16_t query_id) {
   uint32_t* const words = view_tracked_words(flow).values;
   bool is_tracked = has_dns_query(flow, query_id);
@@ -49,9 +59,9 @@ inline void record_dns_query(Flow& flow, Control& control, uint16_t query_id) {
       is_tracked = true;
     }
   }
-  control.flags = is_tracked && control.flags != kUnknownQueryCount
+  control.flags = is_tracked && (control.flags & kQueryCountMask) != kUnknownQueryCount
                       ? static_cast<uint8_t>(control.flags + 1)
-                      : kUnknownQueryCount;
+                      : control.flags | kUnknownQueryCount;
 }
 
 /// Returns true if every query has an answer now.
@@ -65,10 +75,11 @@ inline bool record_dns_answer(Flow& flow, Control& control, uint16_t query_id) {
       has_other_query |= is_query_word(word);
     }
   }
-  if (control.flags != 0 && control.flags != kUnknownQueryCount) {
+  if (const uint8_t count = control.flags & kQueryCountMask;
+      count != 0 && count != kUnknownQueryCount) {
     --control.flags;
   }
-  return control.flags == 0 && !has_other_query;
+  return (control.flags & kQueryCountMask) == 0 && !has_other_query;
 }
 
 }  // namespace blocknat::flow

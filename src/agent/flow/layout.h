@@ -63,7 +63,7 @@ struct alignas(8) Control {
   /// The monotonic time of the last packet, modulo 2^32. A hold may start in the future.
   uint32_t time_ms;
   uint16_t version;
-  /// TCP: the flags in tcp_state_machine.h. DNS: see dns_queries.h.
+  /// TCP: the flags in tcp_state_machine.h. Otherwise see stream_evidence.h and dns_queries.h.
   uint8_t flags;
   FlowState state : 4;
   /// VmState::guest_epoch when the flow was opened.
@@ -132,12 +132,22 @@ struct alignas(4) PortSpan {
   uint16_t count;
 };
 
+/// A Bloom filter of the tuples in a range that have another guest's long hold: see hold_filter.h.
+struct HoldFilter {
+  /// By public port, modulo 64.
+  uint64_t port_bits;
+  uint32_t address_bits;
+  /// By protocol and remote port.
+  uint32_t service_bits;
+};
+
 /// A block, or a slice of one, on which flows may open.
 struct PortRange {
   /// 0 while the other fields change.
   uint64_t lease_id;
   uint32_t address;
   PortSpan ports;
+  HoldFilter hold_filter;
 };
 
 /// The state of all destinations that hash to one bucket.
@@ -318,7 +328,13 @@ struct alignas(64) VmState {
   bool may_evict_idle_flows;
   AddressPrefix prefixes[kMaxAdditionalPrefixes];
   DeniedDestination denied_destinations[kMaxDeniedDestinations];
+  /// Starts at random, and changes with each guest. With `vm_id`, it names the owner of a long
+  /// hold.
+  uint32_t guest_generation;
+  /// 0 in a table that release 0.2.0 has left, until its VM is declared.
+  uint32_t stream_reuse_delay_ms;
 };
+static_assert(sizeof(VmState) == 1856);
 static_assert(__builtin_offsetof(VmState, max_live_count) == 56 &&
               __builtin_offsetof(VmState, live_count) == 128 &&
               __builtin_offsetof(VmState, traffic) == 192);

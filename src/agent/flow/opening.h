@@ -4,6 +4,7 @@
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/admission.h"
+#include "agent/flow/hold_filter.h"
 #include "agent/flow/tracking.h"
 
 namespace blocknat::flow {
@@ -111,7 +112,8 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
                                       uint32_t skips_used_port) {
   const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
   PortRange range;
-  if (vm == nullptr || !copy_range(find_range(*context, *vm, position), range)) {
+  const PortRange* const entry = vm != nullptr ? find_range(*context, *vm, position) : nullptr;
+  if (!copy_range(entry, range)) {
     return kUnusable;
   }
   // Each destination sees the ports of a range in another secret order.
@@ -127,6 +129,10 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
   set_public_key(flow, key);
   flow.lease_id = range.lease_id;
   context->slot = find_public_key(*context, *vm);
+  // The agent publishes a long hold before it removes the record, so this order misses neither.
+  if (has_long_hold(*context, *entry)) {
+    return kUnusable;
+  }
   if (context->slot == kNoSlot) {
     return kUnused;
   }
@@ -218,6 +224,8 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
   }
   if (flow.protocol != IpProtocol::Tcp) {
     set_start_time_ms(flow, control.time_ms);
+    // The predecessor's stream may still lack its long hold.
+    control.flags |= flow.control.flags & kHasStream;
   }
   if (!publish_record(*context, *record, control)) {
     return static_cast<int>(OpenResult::NeedsSpace);

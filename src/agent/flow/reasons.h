@@ -30,6 +30,8 @@ enum class RefusalReason : uint8_t {
   DeniedDestination,
   /// Reserved: only the counters that release 0.2.0 has left can have it.
   ControllersOutdated,
+  /// Like PoolExhausted, where ports of the VM have long holds of other guests' streams.
+  StreamHold,
   Count,
 };
 

@@ -5,6 +5,7 @@
 
 #include "agent/flow/admission.h"
 #include "agent/flow/dns_queries.h"
+#include "agent/flow/stream_evidence.h"
 #include "agent/flow/table.h"
 #include "agent/flow/tcp_state_machine.h"
 #include "agent/flow/tracked_words.h"
@@ -116,6 +117,8 @@ TcpVerdict track_segment(Context& context, VmState& vm, Control& control) {
 
 template <Direction PacketDirection>
 void track_datagram(Context& context, Control& control) {
+  control.flags =
+      add_stream_evidence<PacketDirection>(context.key, context.flow.control, control.time_ms);
   const bool is_dns = context.key.is_dns();
   if constexpr (PacketDirection == Direction::Inbound) {
     control.state = is_dns && record_dns_answer(context.flow, control, context.query_id)
@@ -164,6 +167,7 @@ inline Verdict admit_inbound_packet(Context& context, const VmState& vm, Flow& r
     if (!is_forwarding(control.state)) {
       restart_datagram_hold(context, vm, control);
     }
+    control.flags |= flow.protocol != IpProtocol::Tcp ? kHasStream : 0;
     return commit_control(context, record, control) ? Verdict::Held : Verdict::Contended;
   }
 #ifdef __bpf__

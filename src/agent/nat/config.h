@@ -6,6 +6,7 @@
 #include "agent/flow/layout.h"
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/long_hold_set.h"
 #include "base/time.h"
 
 namespace blocknat::nat {
@@ -40,6 +41,7 @@ struct GatewayConfig {
   std::uint32_t max_flows_per_vm = 0;
   std::uint32_t max_connection_rate_per_vm = 0;
   Duration reuse_delay = 60s;
+  Duration stream_reuse_delay = kDefaultStreamReuseDelay;
   Duration tcp_established_timeout = 7440s;
   Duration tcp_transitory_timeout = 60s;
   Duration udp_timeout = 120s;
@@ -81,6 +83,9 @@ struct VmConfig {
   std::vector<flow::AddressPrefix> additional_prefixes;
   /// Ends the VM's flows, and refuses new ones.
   bool is_suspended = false;
+  /// Another guest would get another `id`, so the guest is the same even after a reboot of the
+  /// host.
+  bool has_declared_guest = false;
 };
 
 enum class LeaseState : std::uint8_t {
@@ -104,6 +109,8 @@ struct LeaseConfig {
   /// The block gets no UDP or ICMP flow for the longer of `reuse_delay` and `min_probation` (S11).
   bool needs_probation = false;
   Duration min_probation{};
+  /// The owners had the block until it was revoked, and nobody has listened to it since (S7).
+  bool is_reissued = false;
   /// `state` also applies to a withdrawn lease: the host still has it in the committed state.
   bool reverses_withdrawal = false;
 };

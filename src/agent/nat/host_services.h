@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "agent/nat/long_hold_table.h"
 #include "agent/nat/outage_clock.h"
 #include "agent/nat/packet.h"
 #include "agent/nat/table_store.h"
@@ -60,6 +61,7 @@ struct HostServices {
   /// Without the share of the VMs that still have a table.
   TranslatorCounters counters;
   OutageClock outages;
+  LongHoldTable long_holds;
   /// See Translator::set_min_hold_duration.
   Duration min_hold_duration{};
   Duration exempt_hold_duration{};

@@ -27,7 +27,8 @@ void Lease::record_port_loss(Duration duration, MonotonicTime current_time) {
   }
 }
 
-Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway) {
+Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway,
+                             bool has_declared_guests) {
   if (Lease* const lease = find_lease(config.id)) {
     if (config.state == LeaseState::Withdrawn) {
       withdraw_lease(*lease);
@@ -42,15 +43,18 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
   if (std::ranges::count(released_leases_, config.id, &ReleasedLease::id) != 0) {
     return nullptr;
   }
+  // Without the previous lease's records, a new guest could get its predecessor's tuples (S10).
+  bool may_lack_holds = config.is_reissued && !has_declared_guests;
   if (config.state != LeaseState::Withdrawn) {
     for (Lease* const other :
          list_overlapping_leases({config.address, config.first_port}, config.port_count)) {
       withdraw_lease(*other);
-      other->successor_id = config.id;
+      may_lack_holds &= other->is_in_probation();
     }
   }
   Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
   lease.config = config;
+  lease.stream_reuse_delay = gateway.stream_reuse_delay;
   lease.reuse_delay = gateway.reuse_delay;
   if (config.vm_ids.empty()) {
     // Stored data may have a lease without owners. No record accounts for the peers of its flows.
@@ -58,7 +62,7 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
     lease.extend_hold(host_.outages,
                       std::max(gateway.udp_timeout, gateway.icmp_timeout) + gateway.reuse_delay);
   }
-  if (config.needs_probation) {
+  if (config.needs_probation || may_lack_holds) {
     lease.probation = std::max(gateway.reuse_delay, config.min_probation);
     lease.restart_probation(host_.outages);
   }
@@ -141,6 +145,8 @@ void LeaseTable::publish_owners(const Lease& lease) {
 }
 
 void LeaseTable::record_stray(Lease& lease, const flow::Key& key) {
+  host_.long_holds.renew_hold(key, lease.stream_reuse_delay, host_.current_time);
+  host_.request_timeout(host_.long_holds.get_next_deadline());
   if (lease.is_in_probation()) {
     const auto owner = std::ranges::find_if(
         lease.owners, [&](const Lease::Owner& other) { return other.has_port(key.local_port); });

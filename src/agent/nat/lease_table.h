@@ -37,9 +37,8 @@ struct Lease {
 
   boost::container::small_vector<Owner, 1> owners;
   LeaseConfig config;
-  /// The host's newest lease of the same block, if that is another one.
-  LeaseId successor_id;
   Duration reuse_delay{};
+  Duration stream_reuse_delay{};
   /// How long the peers of a revoked holder must be silent, or 0.
   Duration probation{};
   /// Both are in the listening time of the lease's address.
@@ -70,7 +69,8 @@ class LeaseTable {
     return entry != leases_.end() ? entry->second.get() : nullptr;
   }
   /// Adds or updates a lease. Returns it if it is new, and has no owners yet.
-  Lease* add_lease(const LeaseConfig& config, const GatewayConfig& gateway);
+  Lease* add_lease(const LeaseConfig& config, const GatewayConfig& gateway,
+                   bool has_declared_guests);
   void withdraw_lease(Lease& lease);
   /// Gives `vm` its ports of `lease`, if it has any.
   void offer_lease(Lease& lease, Vm& vm);
@@ -92,10 +92,10 @@ class LeaseTable {
 
   std::vector<LeaseConfig> list_leases() const;
   std::vector<Ipv4Address> list_addresses() const;
-
- private:
   std::vector<Lease*> list_overlapping_leases(Endpoint first_endpoint,
                                               std::uint32_t port_count) const;
+
+ private:
   void publish_owners(const Lease& lease);
 
   HostServices& host_;

@@ -29,6 +29,8 @@ class TranslatorSink {
   }
   /// Called if the TableStore cannot create a table. The Translator tries again.
   virtual void report_error(const Error& /*error*/) {}
+  /// Must save Translator::get_long_holds where a successor with the same TableStore finds them.
+  virtual void save_long_holds() {}
   /// Called for gateways with `flow_log`.
   virtual void record_flow_event(FlowEvent /*event*/, const FlowInfo& /*flow*/) {}
 };

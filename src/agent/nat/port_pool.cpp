@@ -4,7 +4,7 @@
 #include <atomic>
 #include <tuple>
 
-#include "agent/flow/shared_memory.h"
+#include "agent/flow/hold_filter.h"
 
 namespace blocknat::nat {
 namespace {
@@ -80,6 +80,7 @@ void write_range(flow::PortRange& entry, const flow::PortRange& value) {
     flow::store_shared(entry.lease_id, 0);
     flow::store_shared(entry.address, value.address);
     flow::store_shared(entry.ports, value.ports);
+    flow::store_hold_filter(entry.hold_filter, flow::kFullHoldFilter);
     flow::store_shared(entry.lease_id, value.lease_id);
   }
 }

@@ -33,8 +33,13 @@ void Sweep::start_sweep() {
       live_count_errors_.push_back(flow::load_shared(bucket.destinations.live_count));
     }
   }
+  reissued_lease_ids_.clear();
   for (auto& [lease_id, range] : ports_.get_ranges()) {
     const Ipv4Address address = range.lease->config.address;
+    if (range.lease->config.is_reissued && range.lease->is_active() &&
+        !range.lease->config.needs_probation) {
+      reissued_lease_ids_[{address, range.ports.first}] = lease_id;
+    }
     OutageClock::Totals totals = host_.outages.get_totals(address);
     totals.loss += range.lease->port_loss;
     range.survey = {.has_stayed_closed = !range.is_open,
@@ -87,7 +92,7 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
   if (control.state == FlowState::Free) {
     return true;
   }
-  OwnedRange* const range = ports_.find_range(flow.lease_id);
+  OwnedRange* range = ports_.find_range(flow.lease_id);
   if (control.state == FlowState::Claimed && !is_abandoned(control, start_ms_)) {
     count_record(flow, range);
     return true;
@@ -102,7 +107,11 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
         is_datagram_hold ? state.timeouts.get_idle_timeout_ms(flow.protocol, control.state) : 0;
     control.time_ms += std::max(std::min(credit_ms, control.get_age_ms(start_ms_) + lead_ms), 0);
   }
-  if (const auto event = find_end_event(flow, control, range)) {
+  const std::optional<FlowEvent> event = find_end_event(flow, control, range);
+  if (flow.protocol != IpProtocol::Tcp) {
+    control.flags = update_long_hold(context.flow, event.has_value());
+  }
+  if (event) {
     if (!end_flow(context, control, *event, settings)) {
       return false;
     }
@@ -116,28 +125,50 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
       (control.state == FlowState::Held && control.guest_epoch != state.guest_epoch)) {
     control.state = FlowState::Foreign;
   }
-  if (!flow::is_open(control.state) && has_expired(flow, control, range, settings)) {
-    return FlowTables::erase_flow(context, context.slot);
-  }
   if (!flow::have_same_bits(control, flow.control) &&
       !flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
     return false;
   }
-  const bool is_hold = control.state == FlowState::Held || control.state == FlowState::Foreign;
-  count_record(flow, is_hold ? transfer_hold(context, range) : range);
+  if (control.state == FlowState::Held || control.state == FlowState::Foreign) {
+    range = transfer_hold(context, range);
+  }
+  if (!flow::is_open(control.state) && has_expired(flow, control, range, settings)) {
+    return FlowTables::erase_flow(context, context.slot);
+  }
+  count_record(flow, range);
   record_expiry(flow.protocol, control);
   return true;
 }
 
+std::uint8_t Sweep::update_long_hold(flow::Flow& flow, bool is_ending) {
+  const flow::Control control = flow.control;
+  if (!flow::may_have_stream(flow, is_ending, start_ms_)) {
+    return control.flags;
+  }
+  const flow::VmState& state = tables_.get_state();
+  const bool is_own =
+      control.guest_epoch == state.guest_epoch && control.state < FlowState::Foreign;
+  const Duration delay = get_stream_reuse_delay(state);
+  const Duration age = control.get_age_ms(start_ms_) * 1ms;
+  // Anybody can cause the record of a stray packet, which no VM has heard.
+  const bool is_complete = flow.private_address == 0 || age >= delay ||
+                           host_.long_holds.hold_tuple(flow.get_key(flow::Direction::Inbound),
+                                                       is_own ? get_hold_owner(state) : 0, delay,
+                                                       result_.start_time - age);
+  return is_complete ? control.flags & ~flow::kHasStream : control.flags | flow::kHasStream;
+}
+
 OwnedRange* Sweep::transfer_hold(flow::Context& context, OwnedRange* range) {
-  if (range == nullptr || !range->lease->successor_id.is_valid()) {
+  const flow::Flow& flow = context.flow;
+  const Endpoint endpoint{Ipv4Address(flow.public_address), flow.public_port};
+  const auto next_entry = reissued_lease_ids_.upper_bound(endpoint);
+  if (next_entry == reissued_lease_ids_.begin()) {
     return range;
   }
-  const std::uint64_t successor_id = range->lease->successor_id.get_value();
+  const auto [first_endpoint, successor_id] = *std::prev(next_entry);
   OwnedRange* const successor = ports_.find_range(successor_id);
-  // With a probation, the tuple's last flow may have been another VM's (S11).
-  if (successor == nullptr || !successor->lease->is_active() || successor->lease->probation != 0s ||
-      !successor->has_port(context.flow.public_port)) {
+  if (successor == nullptr || successor == range || first_endpoint.address != endpoint.address ||
+      !successor->has_port(endpoint.port)) {
     return range;
   }
   // The old range is closed, so no kernel program opens a flow on the record until this store.
@@ -227,6 +258,9 @@ bool Sweep::end_flow(flow::Context& context, flow::Control control, FlowEvent ev
 
 bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
                         const Settings& settings) {
+  if (flow.protocol != IpProtocol::Tcp && (control.flags & flow::kHasStream) != 0) {
+    return false;
+  }
   if (range == nullptr) {
     return true;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -64,9 +65,12 @@ class Sweep {
                 const Settings& settings);
   std::optional<FlowEvent> find_end_event(const flow::Flow& flow, flow::Control control,
                                           const OwnedRange* range) const;
+  /// Starts or restarts the long hold of a UDP or ICMP record that needs one. Returns the record's
+  /// flags, with kHasStream until that hold is saved.
+  std::uint8_t update_long_hold(flow::Flow& flow, bool is_ending);
   bool has_expired(const flow::Flow& flow, flow::Control control, const OwnedRange* range,
                    const Settings& settings);
-  /// Moves a Held or Foreign record from a revoked lease to the VM's new lease of its port, if
+  /// Moves a Held or Foreign record from a revoked lease to the VM's reissued lease of its port, if
   /// there is one, so that its peer's packets restart the hold. Returns the record's range.
   OwnedRange* transfer_hold(flow::Context& context, OwnedRange* range);
   void count_record(const flow::Flow& flow, OwnedRange* range);
@@ -84,6 +88,8 @@ class Sweep {
   std::uint64_t start_ns_ = 0;
   std::uint32_t start_ms_ = 0;
   std::vector<GroupCounts> groups_;
+  /// By first endpoint. A lease with a probation of its own is not among them (S11).
+  std::map<Endpoint, std::uint64_t> reissued_lease_ids_;
   /// By bucket: DestinationGroup::live_count at the start, less the live flows found since.
   std::vector<std::int32_t> live_count_errors_;
   SweepResult result_;

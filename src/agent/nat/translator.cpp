@@ -155,8 +155,12 @@ void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
 void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time) {
   host_.advance_time(current_time);
   const auto gateway = gateways_.find(config.gateway_id);
-  Lease* const lease =
-      leases_.add_lease(config, gateway != gateways_.end() ? gateway->second : GatewayConfig{});
+  const bool has_declared_guests = std::ranges::all_of(config.vm_ids, [&](VmId vm_id) {
+    const Vm* const vm = find_vm(vm_id);
+    return !vm_id.is_valid() || (vm != nullptr && vm->has_declared_guest());
+  });
+  Lease* const lease = leases_.add_lease(
+      config, gateway != gateways_.end() ? gateway->second : GatewayConfig{}, has_declared_guests);
   if (lease == nullptr) {
     return;
   }
@@ -210,6 +214,11 @@ void Translator::resume_probation(LeaseId lease_id, ProbationProgress progress) 
     lease->has_unowned_stray |= progress.has_unowned_stray;
     lease->has_resumed_probation = true;
   }
+}
+
+void Translator::import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time) {
+  host_.long_holds.import_holds(holds, start_time);
+  host_.request_timeout(host_.long_holds.get_next_deadline());
 }
 
 bool Translator::is_ending_flows() const {
@@ -280,6 +289,7 @@ void Translator::handle_timeout(MonotonicTime current_time) {
   if (is_recovering_) {
     return;
   }
+  maintain_long_holds();
   std::size_t served_count = 0;
   const std::size_t first_index = next_vm_index_;
   for (std::size_t offset = 0; offset < vms_.size(); ++offset) {
@@ -303,7 +313,26 @@ void Translator::handle_timeout(MonotonicTime current_time) {
     update_flow_limits();
   }
   leases_.release_unowned_leases();
+  host_.request_timeout(host_.long_holds.get_next_deadline());
   host_.next_deadline = std::max(host_.next_deadline, host_.current_time + kSliceInterval);
+}
+
+void Translator::maintain_long_holds() {
+  LongHoldTable& holds = host_.long_holds;
+  if (host_.current_time < holds.get_next_deadline()) {
+    return;
+  }
+  const auto is_leased = [&](Endpoint endpoint) {
+    return !leases_.list_overlapping_leases(endpoint, LongHold::kGroupSize).empty();
+  };
+  if (holds.handle_timeout(is_leased, host_.current_time)) {
+    host_.sink.save_long_holds();
+  }
+  for (const std::unique_ptr<Vm>& vm : vms_) {
+    if (vm != nullptr) {
+      vm->publish_hold_filters();
+    }
+  }
 }
 
 void Translator::update_flow_limits() {

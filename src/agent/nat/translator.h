@@ -86,6 +86,12 @@ class Translator {
                                                            bool expects_probes) const;
   /// Continues a predecessor's probation, unless the lease has a new owner.
   void resume_probation(LeaseId lease_id, ProbationProgress progress);
+  /// See LongHoldTable::import_holds. Call it before add_lease, or before add_vm in a recovery.
+  void import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time);
+  LongHoldTable& get_long_holds() { return host_.long_holds; }
+  const LongHoldTable& get_long_holds() const { return host_.long_holds; }
+  /// Returns the latest time that a call has passed.
+  MonotonicTime get_current_time() const { return host_.current_time; }
   /// Returns true until the flows of withdrawn leases have all ended.
   bool is_ending_flows() const;
   /// Returns the leases that were given up since the last call (S6).
@@ -178,6 +184,7 @@ class Translator {
   }
   Vm& insert_vm(VmIndex vm_index, flow::VmState& state);
   void destroy_vm(Vm& vm);
+  void maintain_long_holds();
   void update_flow_limits();
   void request_evaluations(MonotonicTime current_time);
 

@@ -52,6 +52,7 @@ Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& sta
   if (state.vm_id == 0) {
     state = {};
     state.hash_seed = host.random();
+    state.guest_generation = static_cast<std::uint32_t>(mix_bits(state.hash_seed));
     state.swept_ns = host.get_time_ns();
     return;
   }
@@ -74,6 +75,10 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
     verified_flows_.end_all_flows(FlowEvent::VmRemoved);
   }
   config_ = config;
+  if (state.vm_id == 0 && config.has_declared_guest) {
+    // The guest then owns its long holds after a reboot of the host too.
+    state.guest_generation = UINT32_MAX;
+  }
   host_.are_flow_limits_stale |= !has_guest_;
   host_.attached_vm_count += !std::exchange(has_guest_, true);
   state.address = config.address.get_value();
@@ -82,6 +87,7 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
   state.gateway_id = config.gateway_id.get_value();
   set_gateway(gateway);
   flow::store_shared(state.vm_id, config.id.get_value());
+  publish_hold_filters();
   flow::store_shared(state.is_attached, true);
   if (tables_.get_total_bucket_count() == 0) {
     resize_table();
@@ -94,6 +100,8 @@ void Vm::detach_guest() {
     return;
   }
   const Sweep::Settings settings = get_sweep_settings();
+  // The guest's long holds apply to its successor.
+  state.guest_generation += config_.has_declared_guest ? 0 : 1;
   flow::store_shared(state.is_attached, false);
   verified_flows_.end_all_flows(FlowEvent::VmRemoved);
   // A guest with the last free epoch has no flow, so its successor can have the same one.
@@ -102,6 +110,8 @@ void Vm::detach_guest() {
     flow::store_shared(state.guest_epoch, (state.guest_epoch + 1) % flow::kGuestEpochCount);
     flow::store_shared(state.unswept_epoch_count, state.unswept_epoch_count + 1);
   }
+  hold_filter_version_ = 0;
+  publish_hold_filters();
   host_.attached_vm_count -= std::exchange(has_guest_, false);
   host_.are_flow_limits_stale = true;
   process_pending_packets(false);
@@ -164,6 +174,8 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
                     to_timeout_ms(gateway.tcp_transitory_timeout),
                     to_timeout_ms(gateway.udp_timeout), to_timeout_ms(gateway.icmp_timeout)};
   state.reuse_delay_ms = static_cast<std::uint32_t>(to_milliseconds(gateway.reuse_delay));
+  state.stream_reuse_delay_ms =
+      static_cast<std::uint32_t>(to_milliseconds(gateway.stream_reuse_delay));
   state.block_size_log2 = static_cast<std::uint8_t>(std::countr_zero(gateway.block_size));
   state.max_destination_count =
       static_cast<std::int32_t>(std::min<std::uint32_t>(gateway.max_ports_per_vm, INT32_MAX));

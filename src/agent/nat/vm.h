@@ -59,6 +59,11 @@ class Vm final : public flow::FlowListener {
   bool awaits_requested_sweep() const { return awaits_requested_sweep_; }
   const VmDemand& get_demand() const { return demand_; }
 
+  // Long holds (vm_long_holds.cpp).
+  bool check_long_hold(const flow::Key& key) override;
+  /// Writes the filter of each open range, if the host's long holds have changed.
+  void publish_hold_filters();
+
   // Packets (vm_outbound.cpp and vm_inbound.cpp).
   /// Returns true if the packet opened a flow.
   bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
@@ -80,6 +85,7 @@ class Vm final : public flow::FlowListener {
   VmIndex get_index() const { return index_; }
   /// False for an inherited VM until it is declared again.
   bool has_guest() const { return has_guest_; }
+  bool has_declared_guest() const { return has_guest_ && config_.has_declared_guest; }
   /// Returns true if an earlier agent created its table.
   bool is_inherited() const { return is_inherited_; }
   const FlowTables& get_tables() const { return tables_; }
@@ -112,11 +118,17 @@ class Vm final : public flow::FlowListener {
   void release_swept_epochs(const SweepResult& result);
   Sweep::Settings get_sweep_settings() const;
 
+  /// Returns how many open ports have another guest's long hold toward `destination`.
+  std::uint32_t count_held_ports(const flow::Key& destination) const;
+  /// Returns true if long holds have recently kept the VM from ports toward the packet's
+  /// destination.
+  bool is_held_destination(const ParsedPacket& parsed) const;
+
   void advance_sweep();
   void evaluate_needs();
   /// See PortCensus::unavailable_count.
   std::uint32_t count_unavailable_ports() const {
-    return sweep_result_.foreign_count + ports_.get_missing_port_count();
+    return sweep_result_.foreign_count + held_port_count_ + ports_.get_missing_port_count();
   }
   PortCensus take_census();
   void update_demand();
@@ -200,6 +212,14 @@ class Vm final : public flow::FlowListener {
   std::uint32_t fragmented_count_ = 0;
   /// The time before this agent started for which the inherited records have no credit yet.
   Duration downtime_{};
+
+  /// LongHoldTable::get_version at the last publish_hold_filters, or 0 if a filter may be outdated.
+  std::uint64_t hold_filter_version_ = 0;
+  /// Of the last new flow that met a long hold. Until the end time, the VM needs further ports for
+  /// those that are held toward it. Holds toward destinations that it does not use cost it nothing.
+  flow::Key held_destination_{};
+  MonotonicTime held_destination_end_time_;
+  std::uint32_t held_port_count_ = 0;
 
   std::list<PendingPacket> pending_packets_;
   std::uint32_t pending_cost_ = 0;

@@ -58,6 +58,7 @@ void Vm::handle_timeout() {
 
 void Vm::advance_sweep() {
   sweep_deadline_ = host_.current_time + kSliceInterval;
+  publish_hold_filters();
   if (!sweep_.is_running()) {
     if (tables_.is_moving() && !tables_.move_flows()) {
       return;
@@ -92,7 +93,10 @@ void Vm::evaluate_needs() {
   }
   update_demand();
   resize_table();
-  has_changed = ports_.select_ranges(std::min(demand_.desired_block_count, get_open_limit()));
+  const bool had_changed = std::exchange(
+      has_changed, ports_.select_ranges(std::min(demand_.desired_block_count, get_open_limit())));
+  hold_filter_version_ = had_changed || has_changed ? 0 : hold_filter_version_;
+  publish_hold_filters();
   update_live_count();
   update_flow_limit();
   if (!pending_packets_.empty()) {
@@ -123,10 +127,12 @@ PortCensus Vm::take_census() {
   if (flow::load_shared(state.record_count) <= 0 || flow::is_dns_server_set_full(dns_server_bits)) {
     flow::store_shared(state.dns_server_bits, 0);
   }
+  held_port_count_ =
+      host_.current_time < held_destination_end_time_ ? count_held_ports(held_destination_) : 0;
   return {
-      .tuple_count = tuple_count,
-      .busy_count =
-          sweep_result_.busy_count + tuple_count - std::min(tuple_count, sweep_result_.tuple_count),
+      .tuple_count = tuple_count + held_port_count_,
+      .busy_count = sweep_result_.busy_count + held_port_count_ + tuple_count -
+                    std::min(tuple_count, sweep_result_.tuple_count),
       .live_count = static_cast<std::uint32_t>(std::max(flow::load_shared(state.live_count), 0)),
       .is_tcp_busiest = sweep_result_.is_tcp_busiest,
       .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
@@ -330,7 +336,7 @@ void Vm::schedule_work() {
   const bool has_work = flow::load_shared(get_state().record_count) > 0 || planner_.is_decaying() ||
                         ports_.has_closed_range() || ports_.get_probation_count() != 0 ||
                         tables_.is_moving() || current_time < resize_time_ ||
-                        sweep_.is_recount_pending() ||
+                        sweep_.is_recount_pending() || held_port_count_ != 0 ||
                         sweep_result_.tuple_count + sweep_result_.busy_count != 0;
   if (has_work) {
     const Duration interval = get_sweep_interval();

@@ -422,7 +422,9 @@ void Vm::process_pending_packets(bool should_retry) {
       if (!obstacle) {
         return false;
       }
-      refuse_packet(pending.bytes, pending.parsed, *obstacle);
+      const bool is_held =
+          *obstacle == RefusalReason::PoolExhausted && is_held_destination(pending.parsed);
+      refuse_packet(pending.bytes, pending.parsed, is_held ? RefusalReason::StreamHold : *obstacle);
     }
     const std::uint32_t cost = get_queue_cost(pending.bytes.size());
     host_.pending_cost -= cost;

@@ -115,6 +115,12 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
                     "max_connection_rate_per_vm or give the agent more CPU.",
                     input.vm.host())}},
       {"block_probation", explain_probation(input)},
+      {"stream_hold",
+       {"the VM's ports toward the destination were reserved for other VMs' UDP or ICMP streams, "
+        "and "
+        "the pool had no further block",
+        fmt::format("Add an address to gateway {}, or wait for its stream_reuse_delay.",
+                    gateway.name())}},
       {"vm_suspended", {"the VM was suspended", describe_suspension_remedy(input)}},
       {"denied_destination",
        {fmt::format("gateway {} denies the destination", gateway.name()),

@@ -144,6 +144,10 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
         *extract.add_released_leases() = lease;
       }
     }
+    if (has_new_long_holds(revealed_state, host_id, report)) {
+      extract.set_long_hold_batch_id(report.long_hold_batch_id());
+      *extract.mutable_long_holds() = report.long_holds();
+    }
     for (const proto::BlockDemand* demand : order_demands(revealed_state, host_id, report)) {
       const Pool& pool = views.get_pool(GatewayId(demand->gateway_id()));
       const BlockAllocator allocator = make_allocator(revealed_state, pool, host_id, *demand);
@@ -166,14 +170,16 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
   return request;
 }
 
-std::size_t plan_host_request(EntryBuilder& builder, const proto::HostRequest& request,
-                              Random& random) {
+std::size_t plan_host_request(EntryBuilder& builder, LongHoldPlanner& long_holds,
+                              const proto::HostRequest& request, Random& random,
+                              MonotonicTime current_time) {
   const ClusterState& state = builder.get_state();
   const HostId host_id(request.host_id());
   const proto::AgentReport& report = request.report();
   if (is_from_incarnation(state.get_incarnation(host_id), report)) {
+    const std::size_t hold_count = long_holds.plan_batch(host_id, report, current_time);
     const std::size_t release_count = plan_releases(builder, host_id, report);
-    return release_count + plan_grants(builder, host_id, report, random);
+    return hold_count + release_count + plan_grants(builder, host_id, report, random);
   }
   if (state.get_resources().get_hosts().find_by_uid(request.host_id()) != nullptr) {
     plan_registration(builder, host_id, report);

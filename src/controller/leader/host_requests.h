@@ -4,6 +4,7 @@
 
 #include "base/random.h"
 #include "controller/allocation/entry_builder.h"
+#include "controller/leader/long_hold_planner.h"
 #include "controller/publishing/host_view_builder.h"
 #include "protocol/controller_peer.pb.h"
 
@@ -19,7 +20,8 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
 
 /// Stages the registration, or the releases and grants, that `request` asks for. Returns the number
 /// of blocks that were released or granted.
-std::size_t plan_host_request(EntryBuilder& builder, const proto::HostRequest& request,
-                              Random& random);
+std::size_t plan_host_request(EntryBuilder& builder, LongHoldPlanner& long_holds,
+                              const proto::HostRequest& request, Random& random,
+                              MonotonicTime current_time);
 
 }  // namespace blocknat::controller

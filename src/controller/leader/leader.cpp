@@ -102,6 +102,7 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
   if (is_maintenance_due) {
     maintenance_time_ = current_time + kTickInterval / 2;
     plan_features();
+    long_holds_.plan_clock(current_time);
     revoker_->plan_revocations(current_time);
     builder_.stage_records(addresses_.plan_inactive_addresses(wall_time, current_time));
   }
@@ -138,7 +139,8 @@ void Leader::plan_host_requests(MonotonicTime current_time) {
     if (!may_grant) {
       request.mutable_report()->clear_demands();
     }
-    change_count += 1 + plan_host_request(builder_, request, dependencies_.random);
+    change_count +=
+        1 + plan_host_request(builder_, long_holds_, request, dependencies_.random, current_time);
   }
   queued_priority_ = RequestPriority::AheadOfNeed;
   has_backlog_ = !host_requests_.is_empty();

@@ -10,6 +10,7 @@
 #include "controller/leader/batch_pacer.h"
 #include "controller/leader/command_executor.h"
 #include "controller/leader/host_request_queue.h"
+#include "controller/leader/long_hold_planner.h"
 #include "controller/log/history_monitor.h"
 
 namespace blocknat::controller {
@@ -68,6 +69,7 @@ class Leader {
   LogWriter writer_;
   EntryBuilder builder_;
   AddressReconciler addresses_;
+  LongHoldPlanner long_holds_{builder_};
   HostRequestQueue host_requests_;
   /// The highest in `host_requests_`.
   RequestPriority queued_priority_ = RequestPriority::AheadOfNeed;

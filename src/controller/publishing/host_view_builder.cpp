@@ -19,7 +19,7 @@ std::uint64_t hash_version(std::uint64_t digest, const Resource& resource) {
 }
 
 void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease::State state,
-               proto::AgentUpdate& update) {
+               bool supports_long_holds, proto::AgentUpdate& update) {
   const LeaseMap& leases = cluster.get_leases();
   const AddressBlocks& address = *leases.find_address(block.key.address);
   proto::Lease& lease = *update.add_leases();
@@ -31,10 +31,23 @@ void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease
   lease.set_state(state);
   append_owners(leases.get_owners(block), *lease.mutable_vm_ids());
   lease.set_needs_probation(leases.needs_probation(block.key, address.block_size));
-  if (lease.needs_probation()) {
+  lease.set_is_reissued(block.is_reissued);
+  if (lease.needs_probation() || block.is_reissued) {
     // Nobody listens to a revoked or free block, so that time does not shorten the probation (S11).
     lease.set_probation_ms(to_milliseconds(
         std::max(leases.get_probation_duration(address.address), address.quarantine)));
+  }
+  const LongHoldLedger& ledger = cluster.get_long_holds();
+  ledger.get_holds().visit_holds(
+      block.key.get_endpoint(), address.block_size, [&](const LongHold& hold) {
+        append_long_hold(hold, ledger.get_clock(), *lease.mutable_long_holds());
+      });
+  if (!supports_long_holds) {
+    // An agent of release 0.2.0 can only keep all UDP and ICMP flows off the block.
+    for (const proto::LongHold& hold : lease.long_holds()) {
+      lease.set_needs_probation(true);
+      lease.set_probation_ms(std::max<std::uint64_t>(lease.probation_ms(), hold.remaining_ms()));
+    }
   }
 }
 
@@ -92,6 +105,8 @@ bool HostViewBuilder::apply_changes(const StateChanges& changes,
       changed_hosts.push_back(change.host_id);
     }
   }
+  changed_hosts.insert(changed_hosts.end(), changes.long_hold_hosts.begin(),
+                       changes.long_hold_hosts.end());
   if (changes.reloaded) {
     published_pools_.clear();
   }
@@ -180,7 +195,8 @@ bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_
   if (std::exchange(baseline.config_digest, update.config_digest()) != update.config_digest()) {
     build_config(host, omits_restricted_vms, *update.mutable_config());
   }
-  add_leases(host_id, baseline, update);
+  update.set_long_hold_batch_id(state_.get_long_holds().get_batch_id(host_id));
+  add_leases(host_id, has_feature(agent_features, Feature::LongHolds), baseline, update);
   add_pool_flags(host, update);
   return update.has_config() || update.base_lease_digest() != update.lease_digest();
 }
@@ -242,7 +258,7 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
   }
 }
 
-void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
+void HostViewBuilder::add_leases(HostId host_id, bool supports_long_holds, AgentBaseline& baseline,
                                  proto::AgentUpdate& update) {
   const std::uint64_t digest = compute_lease_digest(host_id);
   const bool is_unchanged = digest == baseline.lease_digest;
@@ -267,7 +283,7 @@ void HostViewBuilder::add_leases(HostId host_id, AgentBaseline& baseline,
       ++previous;
     }
     if (!is_known) {
-      add_lease(state_, block, state, update);
+      add_lease(state_, block, state, supports_long_holds, update);
     }
   });
   for (; previous != previous_leases.end(); ++previous) {

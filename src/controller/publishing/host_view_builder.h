@@ -63,7 +63,8 @@ class HostViewBuilder {
   void invalidate_gateway_hosts(GatewayId gateway_id, std::vector<HostId>& changed_hosts);
   std::uint32_t get_published_floor(GatewayId gateway_id);
   void build_config(const proto::Host& host, bool omits_restricted_vms, proto::HostConfig& config);
-  void add_leases(HostId host_id, AgentBaseline& baseline, proto::AgentUpdate& update);
+  void add_leases(HostId host_id, bool supports_long_holds, AgentBaseline& baseline,
+                  proto::AgentUpdate& update);
   /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);
   void add_pool_flags(const proto::Host& host, proto::AgentUpdate& update);

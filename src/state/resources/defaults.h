@@ -16,4 +16,7 @@ proto::Settings make_default_settings();
 /// Returns a gateway with default limits and timeouts, and no name, tenant or addresses.
 proto::Gateway make_default_gateway();
 
+/// Returns the default for a gateway from release 0.2.0.
+Duration get_stream_reuse_delay(const proto::Gateway& gateway);
+
 }  // namespace blocknat

@@ -126,7 +126,9 @@ proto::ResourceSnapshot ResourceSet::export_snapshot_without_vms() const {
 
 void ResourceSet::put_gateway(const proto::Gateway& gateway) {
   unindex_gateway(gateway.name());
-  gateways_.put(gateway);
+  proto::Gateway complete_gateway = gateway;
+  complete_gateway.set_stream_reuse_delay_ms(to_milliseconds(get_stream_reuse_delay(gateway)));
+  gateways_.put(complete_gateway);
   for (const std::uint32_t address : gateway.addresses()) {
     gateway_uid_by_address_[address] = gateway.uid();
   }

@@ -5,8 +5,10 @@
 #include <set>
 
 #include "base/address.h"
+#include "base/long_hold_set.h"
 #include "base/time.h"
 #include "state/resources/block_layout.h"
+#include "state/resources/defaults.h"
 #include "state/resources/vm_interface.h"
 #include "state/resources/vm_prefixes.h"
 
@@ -161,6 +163,10 @@ Status validate_resource(const proto::Gateway& gateway) {
                                              gateway.tcp_established_timeout_ms(), 100ms, 120h));
   BLOCKNAT_RETURN_IF_ERROR(
       validate_duration("tcp_transitory_timeout", gateway.tcp_transitory_timeout_ms(), 100ms, 1h));
+  BLOCKNAT_RETURN_IF_ERROR(validate_duration(
+      "stream_reuse_delay",
+      static_cast<std::uint32_t>(to_milliseconds(get_stream_reuse_delay(gateway))), 1s,
+      kMaxStreamReuseDelay));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("udp_timeout", gateway.udp_timeout_ms(), 100ms, 24h));
   return validate_duration("icmp_timeout", gateway.icmp_timeout_ms(), 100ms, 24h);
 }

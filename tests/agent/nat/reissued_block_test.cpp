@@ -16,6 +16,7 @@ class ReissuedBlockTest : public TranslatorTest {
 
   void reissue_block() {
     lease.id = LeaseId(1000);
+    lease.is_reissued = true;
     add_lease(lease);
     advance_time(kSweepDelay);
   }
@@ -80,6 +81,46 @@ TEST_F(ReissuedBlockTest, StreamOfAPreviousGuestRenewsItsHold) {
   replace_guest();
   reissue_block();
   expect_stream_keeps_its_tuple();
+}
+
+TEST_F(ReissuedBlockTest, HoldsSurviveARestartBeforeTheyMoveToTheNewLease) {
+  replace_guest();
+  const LeaseId old_lease_id = std::exchange(lease.id, LeaseId(1000));
+  lease.is_reissued = true;
+  leases_by_first_endpoint[{lease.address, lease.first_port}] = lease.id;
+  translator = std::make_unique<Translator>(options, *store, sink, current_time);
+  translator->set_gateway(gateway, current_time);
+  VmConfig config = make_vm_config(vm);
+  config.has_declared_guest = true;
+  ASSERT_EQ(translator->add_vm(config, current_time), vm);
+  translator->add_lease(lease, current_time);
+  translator->finish_recovery(current_time);
+  deny_grants();
+  advance_time(kSweepDelay);
+
+  EXPECT_FALSE(send_inbound(make_udp_packet(kServer, old_endpoints.front()), old_lease_id));
+  expect_old_tuples_are_held();
+}
+
+TEST_F(ReissuedBlockTest, UnknownGuestAfterARebootWaitsForAProbation) {
+  reset_translator();
+  deny_grants();
+  lease.vm_ids = {vm_ids.at(vm)};
+  lease.min_probation = 180s;
+  reissue_block();
+  EXPECT_TRUE(open_udp_flows(vm, 1).empty());
+  advance_time(180s);
+  EXPECT_EQ(open_udp_flows(vm, 64).size(), 64U);
+}
+
+TEST_F(ReissuedBlockTest, DeclaredGuestAfterARebootUsesEveryPortAtOnce) {
+  reset_translator();
+  VmConfig config = make_vm_config(vm);
+  config.has_declared_guest = true;
+  update_vm(config);
+  lease.vm_ids = {config.id};
+  reissue_block();
+  EXPECT_EQ(open_udp_flows(vm, 64).size(), 64U);
 }
 
 TEST_F(ReissuedBlockTest, NewLeaseIsReleasedOnlyAfterTheOldHolds) {

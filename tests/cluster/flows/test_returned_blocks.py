@@ -7,9 +7,8 @@ import time
 from attachments import UdpFlow
 from datagram_flows import SO_RCVBUFFORCE, open_udp_socket, receive_until_idle, send_from_ports
 from dev_cluster import wait_until
-from flow_region import PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_until_connected
-from known_bugs import assert_fixed, mark_known_bug
-from tcp_pairs import SERVER_ADDRESS
+from flow_region import PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases
+from tcp_pairs import SERVER_ADDRESS, TcpServer
 
 BLOCK_SIZE = 1024
 
@@ -41,7 +40,6 @@ def test_vm_uses_its_block_again_after_the_rollback_of_an_address_removal(start_
     assert old_lease_ids & list_lease_ids(cluster, "host-0")
 
 
-@mark_known_bug("N230", "after a reboot, a reissued block gives the previous guest's tuples to the next guest")
 def test_next_guest_gets_no_tuple_of_the_previous_guest_after_a_reboot_in_a_full_pool(create_cluster, tmp_path):
     gateway = declare_gateway("shop", block_size=BLOCK_SIZE, min_ports_per_vm=BLOCK_SIZE, udp_timeout="10m",
                               reuse_delay="10m")
@@ -62,7 +60,7 @@ def test_next_guest_gets_no_tuple_of_the_previous_guest_after_a_reboot_in_a_full
     cluster.run_in("web", "ip", "link", "set", route["dev"], "address", "02:00:00:00:00:77")
     cluster.run_cli("dev", "start", "host-0")
     wait_until(lambda: list_lease_ids(cluster, "host-0") - old_lease_ids, 90, "the reissued block")
-    wait_until_connected(cluster, "web")
+    wait_until(lambda: TcpServer(cluster).open_pairs("web"), 60, "a TCP connection on that block")
 
     old_flow.server.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
     endpoints = set()
@@ -70,4 +68,4 @@ def test_next_guest_gets_no_tuple_of_the_previous_guest_after_a_reboot_in_a_full
     while old_flow.public_endpoint not in endpoints and time.monotonic() < deadline:
         send_from_ports(cluster, "web", range(2000, 2000 + BLOCK_SIZE), old_flow.server.getsockname())
         endpoints.update(sender for payload, sender in receive_until_idle(old_flow.server) if payload == b"request")
-    assert_fixed(old_flow.public_endpoint not in endpoints, f"the next guest has {old_flow.public_endpoint}")
+    assert old_flow.public_endpoint not in endpoints, f"the next guest has {old_flow.public_endpoint}"

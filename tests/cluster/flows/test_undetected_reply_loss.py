@@ -9,7 +9,6 @@ import pytest
 from datagram_flows import open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_for_floors,
                          wait_until_connected)
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 GATEWAY = declare_gateway("shop", block_size=1024, udp_timeout="4s", icmp_timeout="1s", reuse_delay="3s")
@@ -106,11 +105,10 @@ def test_short_hold_on_a_host_with_many_addresses(create_cluster, tmp_path):
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
-@mark_known_bug("N44", "a hold of 4 s or less does not wait for its probes", is_race=True)
 def test_hold_within_the_transit_time_on_a_host_with_many_addresses(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 4, DEAD_BOND_MEMBER_RULES, extra_address_count=8,
                                        gateway=GATEWAY | dict(udp_timeout="3s", reuse_delay="1s"))
-    assert_fixed(stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new")
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
 def test_router_drops_only_large_packets(create_cluster, tmp_path):

@@ -1,0 +1,94 @@
+#include "controller/leader/long_hold_planner.h"
+
+#include <algorithm>
+
+#include "state/features.h"
+
+namespace blocknat::controller {
+namespace {
+
+/// Twice what an agent sends.
+constexpr int kMaxHoldsPerBatch = 4096;
+constexpr Duration kMinClockInterval = 1s;
+constexpr Duration kMaxClockInterval = 60s;
+/// Every node may visit all holds when the clock advances.
+constexpr Duration kClockIntervalPerHold = 100us;
+
+/// Returns the bits of `hold` for the ports that the host's streams may have used: those of its own
+/// blocks, and those that a restore or a move of their address has revoked.
+std::uint64_t find_permitted_bits(const LeaseMap& leases, HostId host_id, const LongHold& hold) {
+  const auto [address, first_port] = hold.group_endpoint;
+  const AddressBlocks* const blocks = leases.find_address(address);
+  std::uint64_t port_bits = 0;
+  for (std::uint32_t port = first_port;
+       blocks != nullptr && port < first_port + LongHold::kGroupSize; port += blocks->block_size) {
+    const BlockKey key{address, static_cast<std::uint16_t>(port & -blocks->block_size)};
+    if (const Block* const block = leases.find_block(key);
+        block != nullptr && block->state != BlockState::Free &&
+        (block->host_id == host_id || !block->host_id.is_valid())) {
+      port_bits |= LongHold::make_port_bits(key.first_port, blocks->block_size);
+    }
+  }
+  return port_bits & hold.port_bits;
+}
+
+}  // namespace
+
+bool has_new_long_holds(const ClusterState& state, HostId host_id,
+                        const proto::AgentReport& report) {
+  return report.long_hold_batch_id() != 0 && report.long_holds_size() <= kMaxHoldsPerBatch &&
+         report.long_hold_batch_id() != state.get_long_holds().get_batch_id(host_id) &&
+         has_feature(state.get_enabled_features(), Feature::LongHolds);
+}
+
+std::size_t LongHoldPlanner::plan_batch(HostId host_id, const proto::AgentReport& report,
+                                        MonotonicTime current_time) {
+  const ClusterState& state = builder_.get_state();
+  if (!has_new_long_holds(state, host_id, report)) {
+    return 0;
+  }
+  proto::LogRecord record;
+  proto::LongHoldRecord& output = *record.mutable_long_holds();
+  // The reading is rounded down, and a hold must not end early.
+  output.set_clock_ms(to_milliseconds(read_clock(current_time)) + 1);
+  output.mutable_batch()->set_host_id(host_id.get_value());
+  output.mutable_batch()->set_batch_id(report.long_hold_batch_id());
+  for (const proto::LongHold& message : report.long_holds()) {
+    std::optional<LongHold> hold = decode_long_hold(message);
+    if (hold) {
+      hold->port_bits = find_permitted_bits(state.get_leases(), host_id, *hold);
+    }
+    if (hold && hold->port_bits != 0) {
+      append_long_hold(*hold, 0s, *output.mutable_holds());
+    }
+  }
+  const std::size_t hold_count = output.holds_size();
+  builder_.stage_record(std::move(record));
+  return hold_count;
+}
+
+void LongHoldPlanner::plan_clock(MonotonicTime current_time) {
+  const LongHoldLedger& ledger = builder_.get_state().get_long_holds();
+  const LongHoldSet& holds = ledger.get_holds();
+  if (holds.is_empty()) {
+    return;
+  }
+  const Duration interval =
+      std::max<Duration>(std::clamp(holds.get_first_end_time() - ledger.get_clock(),
+                                    kMinClockInterval, kMaxClockInterval),
+                         kClockIntervalPerHold * holds.get_hold_count());
+  if (const Duration clock = read_clock(current_time); clock >= ledger.get_clock() + interval) {
+    proto::LogRecord record;
+    record.mutable_long_holds()->set_clock_ms(to_milliseconds(clock));
+    builder_.stage_record(std::move(record));
+  }
+}
+
+Duration LongHoldPlanner::read_clock(MonotonicTime current_time) {
+  if (!origin_time_) {
+    origin_time_ = current_time - builder_.get_state().get_long_holds().get_clock();
+  }
+  return current_time - *origin_time_;
+}
+
+}  // namespace blocknat::controller
