@@ -29,6 +29,7 @@ The reasons for the design, including what failed. A file describes the system a
 ### Guests and host rules
 
 - [Failing closed without the agent](decisions/absent-agent.md): socket filters stop a VM at a change, and a guard process keeps them alive.
+- [The systemd units](decisions/systemd-units.md): starts and reloads report their outcome, and are tested under QEMU.
 - [Forwarding rules](decisions/forwarding-rules.md): the host routes an unbridged VM's packets, so that its IP firewall sees them.
 - [Guest identity](decisions/guest-identity.md): an alternative interface name binds a VM to its guest.
 - [Guest IDs](decisions/guest-ids.md): the orchestrator labels each device, and a guest behind a switch must answer ARP.

@@ -5,10 +5,12 @@
 
 #include "agent_runtime/handover.h"
 #include "apps/agent/agent_daemon.h"
+#include "apps/agent/reload_command.h"
 #include "apps/agent/upgrader.h"
 #include "attachment/guard.h"
 #include "base/version.h"
 #include "io/clock.h"
+#include "io/daemon/service_notifier.h"
 
 namespace blocknat::agent {
 namespace {
@@ -75,6 +77,8 @@ Status run_agent(const AgentOptions& options, CommandLine command_line) {
   Upgrader upgrader(loop, *daemon, std::move(command_line), std::move(last_reload));
   const SignalWatcher stop_signals(loop, {SIGINT, SIGTERM}, [&](int /*signal*/) { loop.stop(); });
   spdlog::info("blocknat-agent {} started on underlay={}", get_version(), options.underlay);
+  // With --fast-path on, programs that fail to load end the process.
+  const ServiceNotifier notifier(loop, [&] { return daemon->get_fast_path_status().has_value(); });
   loop.run();
   return daemon->get_fast_path_status().value_or(Status());
 }
@@ -90,6 +94,8 @@ int main(int argc, char** argv) {
   blocknat::Status status;
   if (argc == 3 && argv[1] == blocknat::attachment::kGuardOption) {
     status = blocknat::attachment::run_guard(argv[2]);
+  } else if (argc == 3 && argv[1] == blocknat::agent::kReloadOption) {
+    status = blocknat::agent::reload_agent(argv[2]);
   } else {
     CLI11_PARSE(app, argc, argv);
     status = blocknat::agent::run_agent(

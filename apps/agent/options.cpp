@@ -52,7 +52,9 @@ void add_agent_options(CLI::App& app, AgentOptions& options) {
   app.add_flag("--check", options.is_check_only, "Validate the options and credentials, then exit");
   app.add_flag("--detach", options.should_detach,
                "Stop the kernel programs and end the flows of a stopped agent, then exit");
-  app.footer("SIGHUP restarts the agent from its program file without losing a flow.");
+  app.footer(
+      "SIGHUP restarts the agent from its program file without losing a flow.\n"
+      "`blocknat-agent --reload PID` sends it, waits, and fails unless the reload succeeds.");
 }
 
 CommandLine get_command_line(const CLI::App& app, std::vector<std::string> arguments) {

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "agent_runtime/handover.h"
+#include "apps/agent/reload_command.h"
 #include "base/version.h"
 #include "io/clock.h"
 #include "io/entropy.h"
@@ -28,11 +29,24 @@ Upgrader::Upgrader(EventLoop& loop, AgentDaemon& daemon, CommandLine command_lin
       command_line_(std::move(command_line)),
       last_reload_(std::move(last_reload)),
       poll_timer_(loop, [this] { check_process_ ? poll_check() : poll_handover(); }),
+      report_timer_(loop, [this] { report_handover(); }),
       signal_watcher_(loop, {SIGHUP},
                       [this](int /*signal_number*/) { start_check(generate_nonce() | 1U); }) {
   last_reload_.set_version(get_version());
   daemon_.set_reload_handler(std::bind_front(&Upgrader::request_reload, this));
   set_handover_signal_blocked(false);
+  if (last_reload_.reload_id() != 0) {
+    report_handover();
+  }
+}
+
+void Upgrader::report_handover() {
+  if (const proto::ReloadStatus status = request_reload(/*reload_id=*/0);
+      status.state() == proto::ReloadStatus::RUNNING) {
+    report_timer_.set_timeout(kPollInterval);
+  } else {
+    report_reload(status.error());
+  }
 }
 
 proto::ReloadStatus Upgrader::request_reload(std::uint64_t reload_id) {
@@ -56,6 +70,7 @@ void Upgrader::record_failure(const std::string& reason) {
   spdlog::error("live handover cancelled, the running agent continues: {}", reason);
   last_reload_.set_state(proto::ReloadStatus::FAILED);
   last_reload_.set_error(reason);
+  report_reload(reason);
   daemon_.get_flow_log().resume_writing();
 }
 
@@ -63,6 +78,7 @@ void Upgrader::start_check(std::uint64_t reload_id) {
   last_reload_.set_reload_id(reload_id);
   last_reload_.set_state(proto::ReloadStatus::RUNNING);
   last_reload_.clear_error();
+  report_timer_.cancel();
   if (!check_process_) {
     poll_timer_.cancel();  // This reload replaces one that waits in poll_handover.
     daemon_.get_flow_log().resume_writing();

@@ -18,6 +18,8 @@ class Upgrader {
  private:
   proto::ReloadStatus request_reload(std::uint64_t reload_id);
   void record_failure(const std::string& reason);
+  /// Calls report_reload once this process has an outcome of the reload that started it.
+  void report_handover();
   void start_check(std::uint64_t reload_id);
   void poll_check();
   /// Hands over once the flow log has paused, and no packet waits for a port or
@@ -32,6 +34,7 @@ class Upgrader {
   MonotonicTime check_deadline_;
   MonotonicTime handover_deadline_;
   Timer poll_timer_;
+  Timer report_timer_;
   SignalWatcher signal_watcher_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "apps/border/border_daemon.h"
 #include "io/background_cpus.h"
+#include "io/daemon/service_notifier.h"
 #include "pki/credential_updater.h"
 
 namespace blocknat::border {
@@ -24,6 +25,7 @@ Status run_border(const BorderOptions& options) {
   BLOCKNAT_ASSIGN_OR_RETURN(daemon, BorderDaemon::start(loop, tls, options));
   move_to_background_cpus();  // The workers have started, and keep the affinity of the process.
   const SignalWatcher signals(loop, {SIGINT, SIGTERM}, [&daemon](int) { daemon->shut_down(); });
+  const ServiceNotifier notifier(loop);
   loop.run();
   return {};
 }

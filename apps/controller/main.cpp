@@ -9,6 +9,7 @@
 #include "apps/controller/startup_reporter.h"
 #include "base/default_ports.h"
 #include "io/clock.h"
+#include "io/daemon/service_notifier.h"
 
 namespace blocknat::controller {
 namespace {
@@ -49,6 +50,7 @@ Status run_controller(const ControllerDaemonOptions& options) {
   const auto monitoring_server = start_monitoring_server(loop, metrics_endpoint, handlers);
   BLOCKNAT_RETURN_IF_ERROR(monitoring_server);
   const SignalWatcher signals(loop, {SIGINT, SIGTERM}, [&loop](int) { loop.stop(); });
+  const ServiceNotifier notifier(loop);
   loop.run();
   return {};
 }

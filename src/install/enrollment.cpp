@@ -11,6 +11,7 @@
 #include "base/default_ports.h"
 #include "config/json_reader.h"
 #include "install/node_config.h"
+#include "install/unit_override.h"
 #include "io/clock.h"
 #include "io/file.h"
 #include "io/http/http.h"
@@ -204,6 +205,7 @@ Result<std::map<std::string, std::string>> initialize_cluster(
     const InstallLayout& layout, const std::string& name,
     const std::map<std::string, Ipv4Address>& controllers) {
   BLOCKNAT_RETURN_IF_ERROR(check_new_cluster(layout, name, controllers));
+  BLOCKNAT_RETURN_IF_ERROR(check_unit_override(layout, Role::Controller));
   const DaemonUmask daemon_umask;
   BLOCKNAT_RETURN_IF_ERROR(ensure_directory(layout.get_data_directory(Role::Controller)));
   BLOCKNAT_ASSIGN_OR_RETURN(authority, create_authority(layout, "cluster"));
@@ -240,6 +242,7 @@ Status join_cluster(const InstallLayout& layout, const std::string& token_text,
                     std::optional<Endpoint> underlay) {
   BLOCKNAT_ASSIGN_OR_RETURN(token, decode_join_token(token_text));
   BLOCKNAT_RETURN_IF_ERROR(check_join(layout, token, underlay.has_value()));
+  BLOCKNAT_RETURN_IF_ERROR(check_unit_override(layout, token.role));
   const Key key = generate_key();
   const Key store_key = token.role == Role::Controller ? generate_key() : nullptr;
   const CertificateRequest request{token_text, encode_public_key(key),

@@ -9,7 +9,7 @@ namespace blocknat::install {
 inline constexpr Role kDaemonRoles[] = {Role::Controller, Role::Border, Role::Agent};
 inline constexpr char kSystemConfigDirectory[] = "/etc/blocknat";
 
-/// Where a machine keeps each role's files. The systemd units use the defaults.
+/// Where a machine keeps each role's files. The systemd units read the default `config_directory`.
 struct InstallLayout {
   std::filesystem::path config_directory = kSystemConfigDirectory;
   std::filesystem::path state_directory = "/var/lib/blocknat";

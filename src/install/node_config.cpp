@@ -6,6 +6,7 @@
 
 #include "api/client/client_context.h"
 #include "base/default_ports.h"
+#include "install/unit_override.h"
 #include "io/daemon/config_file_parser.h"
 #include "io/file.h"
 
@@ -80,6 +81,7 @@ std::filesystem::path get_config_path(const InstallLayout& layout, Role role) {
 }
 
 Status write_node_config(const InstallLayout& layout, const NodeConfig& config) {
+  BLOCKNAT_RETURN_IF_ERROR(write_unit_override(layout, config.role));
   return write_file_durably(get_config_path(layout, config.role),
                             is_daemon_role(config.role) ? format_daemon_config(layout, config)
                                                         : format_user_context(layout, config));

@@ -31,7 +31,9 @@ std::vector<std::string> merge_environment(const std::vector<std::string>& overr
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
     const std::string_view prefix = variable.substr(0, variable.find('=') + 1);
-    if (std::ranges::none_of(overrides,
+    // systemd accepts only the daemon's own notifications, and logs those of etcd as an error.
+    if (prefix != "NOTIFY_SOCKET=" &&
+        std::ranges::none_of(overrides,
                              [&](const std::string& other) { return other.starts_with(prefix); })) {
       environment.emplace_back(variable);
     }

@@ -1,8 +1,6 @@
 #include "io/daemon/daemon.h"
 
 #include <sched.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -11,6 +9,7 @@
 #include "base/version.h"
 #include "io/background_cpus.h"
 #include "io/daemon/config_file_parser.h"
+#include "io/daemon/logging.h"
 #include "io/file.h"
 #include "io/file_permissions.h"
 #include "io/link_faults.h"
@@ -97,9 +96,7 @@ void add_daemon_options(CLI::App& app, DaemonOptions& options) {
 }
 
 Result<TlsContext> initialize_daemon(const DaemonOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("daemon"));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-  spdlog::set_level(spdlog::level::from_str(options.log_level));
+  configure_logging(options.log_level);
   std::signal(SIGPIPE, SIG_IGN);
   raise_descriptor_limit();
   BLOCKNAT_RETURN_IF_ERROR(set_background_cpus(options.background_cpus));

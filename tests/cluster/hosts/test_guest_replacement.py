@@ -404,12 +404,11 @@ def test_agent_empties_the_qdisc_of_a_closed_tap(cluster):
 @pytest.mark.parametrize("agent_state, device", [("paused", INTERFACE), ("dead", INTERFACE), ("dead", "shaper")])
 @on_one_path
 def test_qdisc_that_is_added_without_the_agent_keeps_no_reply_for_the_next_process(cluster, agent_state, device):
-    declare_persistent_tap(cluster)
+    run_ip_commands(cluster, "host-0", f"tuntap add {INTERFACE} mode tap", f"link set {INTERFACE} up")
     if device != INTERFACE:
-        cluster.run_in("host-0", "sh", "-ec", f"""ip link add shaper up type ifb
-            tc qdisc replace dev {INTERFACE} clsact
+        cluster.run_in("host-0", "sh", "-ec", f"""ip link add shaper up type ifb; tc qdisc add dev {INTERFACE} clsact
             tc filter add dev {INTERFACE} egress u32 match u32 0 0 action mirred egress redirect dev shaper""")
-        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="transmit") == 1)
+    declare_vm(cluster, "web", "10.0.0.5", INTERFACE)
     with open_tap(cluster) as first_tap:
         flow = TapFlow(cluster, first_tap)
 
