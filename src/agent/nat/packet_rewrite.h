@@ -4,11 +4,45 @@
 
 #include <cstring>
 
-#include "agent/flow/tracking.h"
+#include "agent/flow/forwarding.h"
 #include "agent/nat/vm.h"
 #include "packet/rewrite.h"
 
 namespace blocknat::nat {
+
+/// The flow::PacketAccessor of a parsed Packet, which has no segmentation offload.
+class LinearPacket {
+ public:
+  explicit LinearPacket(const Packet& packet)
+      : ip_(view_header<Ipv4Header>(packet.data)), length_(packet.length) {}
+
+  IpProtocol get_protocol() const { return ip_.protocol; }
+  std::uint8_t get_ttl() const { return ip_.ttl; }
+  bool has_dont_fragment() const { return ip_.has_dont_fragment(); }
+  std::uint32_t get_length() const { return length_; }
+  static std::uint32_t get_segment_size() { return 0; }
+  static std::uint32_t get_header_length() { return 0; }
+
+ private:
+  const Ipv4Header& ip_;
+  std::uint32_t length_;
+};
+
+/// Returns true if the packet is answered with an ICMP error instead of being forwarded.
+constexpr bool exceeds_router_limit(flow::PacketCheck check) {
+  return check == flow::PacketCheck::TtlExpired || check == flow::PacketCheck::MtuExceeded;
+}
+
+/// Counts a packet for which exceeds_router_limit holds, and returns the error for its sender.
+inline IcmpErrorFields count_router_error(HostServices& host, flow::PacketCheck check,
+                                          std::uint32_t mtu) {
+  if (check == flow::PacketCheck::TtlExpired) {
+    host.count_drop(DropReason::TtlExpired);
+    return {.type = IcmpType::TimeExceeded};
+  }
+  host.count_drop(DropReason::MtuExceeded);
+  return {.code = kIcmpFragmentationNeeded, .next_hop_mtu = static_cast<std::uint16_t>(mtu)};
+}
 
 /// Describes a TCP, UDP or ICMP echo packet in `context`.
 template <flow::Direction PacketDirection>

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/flow/forwarding.h"
 #include "agent/flow/port_search.h"
 #include "agent/nat/collision_detector.h"
 #include "agent/nat/demand_planner.h"
@@ -108,7 +109,8 @@ class Vm final : public flow::FlowListener {
     bool needs_space = false;
     std::vector<std::uint8_t> bytes;
   };
-  enum class Outcome : std::uint8_t { Handled, Opened, NeedsPort, NeedsSpace, Contended };
+  enum class Outcome : std::uint8_t { Handled, Opened, NeedsPort, NeedsSpace };
+  struct OutboundFlows;
 
   flow::VmState& get_state() const { return tables_.get_state(); }
   void request_sweep();
@@ -144,8 +146,10 @@ class Vm final : public flow::FlowListener {
   void schedule_work();
 
   Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
-  Outcome open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
-                    bool is_overloaded);
+  /// Returns false if the packet needs a flow of its own, like one that has passed every check.
+  bool handle_special_packet(Packet& packet, const ParsedPacket& parsed, flow::PacketCheck check);
+  flow::OpenResult open_flow(flow::Context& context, const Packet& packet,
+                             const ParsedPacket& parsed, bool is_overloaded);
   bool is_at_port_limit(const flow::Context& context);
   bool count_to_port_limit(flow::Context context, bool has_budget);
   flow::OpenResult search_all_ports(flow::Context& context);
@@ -153,7 +157,6 @@ class Vm final : public flow::FlowListener {
                                       const ParsedPacket& parsed);
   /// Notes that a flow has no prospect of a port. Returns true if that newly permits evictions.
   bool permit_eviction(IpProtocol protocol);
-  bool check_forwarding(const Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_error(Packet& packet, const ParsedPacket& parsed);
   void translate_outbound_fragment(const Packet& fragment);
   void finish_outbound(const flow::Context& context, Packet& packet);

@@ -2,7 +2,6 @@
 
 #include <numeric>
 
-#include "agent/flow/identification.h"
 #include "agent/nat/error_replies.h"
 #include "agent/nat/packet_rewrite.h"
 #include "agent/nat/request_digest.h"
@@ -48,13 +47,27 @@ std::int32_t get_max_live_count(const flow::Context& context, const flow::VmStat
 
 }  // namespace
 
-bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
-  if (!flow::owns_address(get_state(), parsed.source.address.get_value())) [[unlikely]] {
-    flow::add_shared(get_state().spoofed_packets, 1);
-    host_.count_drop(DropReason::SpoofedSource);
-    return false;
+/// The flow::FlowAccessor of one packet.
+struct Vm::OutboundFlows {
+  flow::Verdict track_packet() const {
+    return flow::track_packet<kOutbound>(context, vm.get_state());
   }
-  if (parsed.is_fragment) [[unlikely]] {
+  flow::OpenResult open_flow() const {
+    return vm.open_flow(context, packet, parsed, is_overloaded);
+  }
+  static bool can_defer_packet() { return true; }
+
+  Vm& vm;
+  flow::Context& context;
+  const Packet& packet;
+  const ParsedPacket& parsed;
+  bool is_overloaded;
+};
+
+bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
+  // process_outbound drops the other fragments.
+  if (parsed.is_fragment && flow::owns_address(get_state(), parsed.source.address.get_value()))
+      [[unlikely]] {
     translate_outbound_fragment(packet);
     return false;
   }
@@ -66,51 +79,74 @@ bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_
 }
 
 Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
-  if (!check_forwarding(packet, parsed)) [[unlikely]] {
-    return Outcome::Handled;
-  }
-  if (parsed.kind == PacketKind::IcmpError) [[unlikely]] {
-    translate_outbound_error(packet, parsed);
-    return Outcome::Handled;
-  }
   flow::Context context = tables_.make_context();
+  context.key = make_key(kOutbound, parsed);
+  const flow::PacketCheck check = flow::check_outbound_packet(
+      LinearPacket(packet), context, get_state(), host_.options.tunnel_mtu);
+  if (check != flow::PacketCheck::Passed || parsed.protocol == IpProtocol::Icmp) [[unlikely]] {
+    if (handle_special_packet(packet, parsed, check)) {
+      return Outcome::Handled;
+    }
+  }
   read_packet<kOutbound>(context, packet, parsed);
   context.random_bits = static_cast<std::uint32_t>(host_.random());
-  for (int attempt = 0; attempt < kMaxOpenAttempts; ++attempt) {
-    const flow::Verdict verdict = parsed.kind == PacketKind::EchoReply
-                                      ? flow::Verdict::NoFlow
-                                      : flow::track_packet<kOutbound>(context, get_state());
-    Outcome outcome = Outcome::Handled;
-    if (verdict == flow::Verdict::NoFlow) {
-      outcome = open_flow(context, packet, parsed, is_overloaded);
-      if (outcome == Outcome::Contended) [[unlikely]] {
-        continue;
-      }
-      if (outcome != Outcome::Opened) {
-        return outcome;
-      }
-    } else if (verdict != flow::Verdict::Forward) [[unlikely]] {
-      break;
-    }
-    rewrite_packet<kOutbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
-    finish_outbound(context, packet);
-    return outcome;
+  flow::FlowDecision decision = flow::FlowDecision::Contended;
+  for (int attempt = 0; attempt < kMaxOpenAttempts && decision == flow::FlowDecision::Contended;
+       ++attempt) {
+    decision = flow::resolve_outbound_flow(
+        OutboundFlows{*this, context, packet, parsed, is_overloaded}, context, get_state());
   }
-  host_.count_drop(DropReason::FlowContended);
+  switch (decision) {
+    [[likely]] case flow::FlowDecision::Forward:
+    case flow::FlowDecision::Opened:
+      rewrite_packet<kOutbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
+      finish_outbound(context, packet);
+      return decision == flow::FlowDecision::Opened ? Outcome::Opened : Outcome::Handled;
+    case flow::FlowDecision::NeedsPort:
+      return Outcome::NeedsPort;
+    case flow::FlowDecision::NeedsSpace:
+      return Outcome::NeedsSpace;
+    case flow::FlowDecision::StraySegment:
+      host_.count_drop(DropReason::NoFlow);
+      [[fallthrough]];
+    case flow::FlowDecision::Refused:
+      reject_vm_packet(host_.sink, config_.port_handle, packet.get_bytes(), parsed);
+      break;
+    case flow::FlowDecision::StrayPacket:
+      host_.count_drop(DropReason::NoFlow);
+      break;
+    case flow::FlowDecision::Contended:
+    case flow::FlowDecision::Mismatch:
+      host_.count_drop(DropReason::FlowContended);
+      break;
+  }
   return Outcome::Handled;
 }
 
-Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPacket& parsed,
-                          bool is_overloaded) {
-  const flow::VmState& state = get_state();
-  if (parsed.kind == PacketKind::EchoReply || !flow::can_open_flow(context) ||
-      !is_answerable(parsed.destination.address.get_value())) {
-    host_.count_drop(DropReason::NoFlow);
-    if (parsed.kind == PacketKind::Tcp && is_public_unicast(context.key.remote_address)) {
-      reject_vm_packet(host_.sink, config_.port_handle, packet.get_bytes(), parsed);
+bool Vm::handle_special_packet(Packet& packet, const ParsedPacket& parsed,
+                               flow::PacketCheck check) {
+  if (check == flow::PacketCheck::SpoofedSource) {
+    flow::add_shared(get_state().spoofed_packets, 1);
+    host_.count_drop(DropReason::SpoofedSource);
+  } else if (exceeds_router_limit(check)) {
+    const IcmpErrorFields error = count_router_error(host_, check, host_.options.tunnel_mtu);
+    if (parsed.kind != PacketKind::IcmpError &&
+        is_answerable(parsed.destination.address.get_value())) {
+      send_error(packet, error);
     }
-    return Outcome::Handled;
+  } else if (parsed.kind == PacketKind::IcmpError) {
+    translate_outbound_error(packet, parsed);
+  } else if (parsed.kind == PacketKind::EchoReply) {
+    host_.count_drop(DropReason::NoFlow);
+  } else {
+    return false;
   }
+  return true;
+}
+
+flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
+                               const ParsedPacket& parsed, bool is_overloaded) {
+  const flow::VmState& state = get_state();
   flow::OpenResult result = flow::OpenResult::Refused;
   if (is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)) {
     context.refusal_reason = RefusalReason::Overloaded;
@@ -128,20 +164,7 @@ Vm::Outcome Vm::open_flow(flow::Context& context, Packet& packet, const ParsedPa
   if (result == flow::OpenResult::NeedsPort && ports_.get_probation_count() != 0) {
     result = open_verified_flow(context, packet, parsed);
   }
-  switch (result) {
-    case flow::OpenResult::Opened:
-      return Outcome::Opened;
-    case flow::OpenResult::NeedsPort:
-      return Outcome::NeedsPort;
-    case flow::OpenResult::NeedsSpace:
-      return Outcome::NeedsSpace;
-    case flow::OpenResult::Contended:
-      return Outcome::Contended;
-    case flow::OpenResult::Refused:
-      break;
-  }
-  refuse_packet(packet.get_bytes(), parsed, context.refusal_reason);
-  return Outcome::Handled;
+  return result;
 }
 
 /// Retries toward a destination at the limit get half of the budget's burst, so that they leave the
@@ -257,26 +280,6 @@ bool Vm::permit_eviction(IpProtocol protocol) {
   return get_state().may_evict_idle_flows != was_permitted;
 }
 
-/// Applies a router's TTL and MTU checks. Returns false if the packet was dropped.
-bool Vm::check_forwarding(const Packet& packet, const ParsedPacket& parsed) {
-  const auto& ip = view_header<Ipv4Header>(packet.data);
-  IcmpErrorFields error{.type = IcmpType::TimeExceeded};
-  if (ip.ttl <= 1) {
-    host_.count_drop(DropReason::TtlExpired);
-  } else if (packet.length > host_.options.tunnel_mtu && ip.has_dont_fragment()) {
-    host_.count_drop(DropReason::MtuExceeded);
-    error = {.code = kIcmpFragmentationNeeded,
-             .next_hop_mtu = static_cast<std::uint16_t>(host_.options.tunnel_mtu)};
-  } else {
-    return true;
-  }
-  if (parsed.kind != PacketKind::IcmpError &&
-      is_answerable(parsed.destination.address.get_value())) {
-    send_error(packet, error);
-  }
-  return false;
-}
-
 void Vm::translate_outbound_error(Packet& packet, const ParsedPacket& parsed) {
   ParsedPacket quoted;
   if (const ParseStatus status = parse_quoted_packet(packet.get_bytes(), parsed, quoted);
@@ -322,10 +325,12 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
   ++host_.counters.outbound_packets;
   host_.counters.outbound_bytes += packet.length;
   flow::count_traffic(get_state(), kOutbound, 0, 1, packet.length);
-  auto& ip = view_header<Ipv4Header>(packet.data);
-  if (!flow::needs_identification(ip)) [[likely]] {
+  const flow::IdentificationPlan plan =
+      flow::plan_identification(LinearPacket(packet), get_state(), /*can_split_segments=*/true);
+  if (plan == flow::IdentificationPlan::Keep) [[likely]] {
     return;
   }
+  auto& ip = view_header<Ipv4Header>(packet.data);
   const flow::Identification identification =
       flow::choose_identification(context, get_state(), ip.identification.get());
   rewrite_identification(ip, identification.value);
@@ -335,8 +340,8 @@ void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
   if (packet.length > std::min(host_.options.tunnel_mtu, host_.options.vm_mtu)) {
     ++fragmented_count_;
   }
-  if (omits_udp_checksum(packet.get_bytes())) {
-    // The VM has fewer identifications than it assumes, so the receiver must detect a splice.
+  if (plan == flow::IdentificationPlan::ReplaceWithChecksum &&
+      omits_udp_checksum(packet.get_bytes())) {
     fill_transport_checksum(packet.get_bytes());
   }
   if (packet.length > host_.options.tunnel_mtu) {
