@@ -28,6 +28,7 @@ nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
                        .is_suspended = vm.suspended(),
                        .has_declared_guest = !vm.guest_id().empty() ||
                                              parse_datagram_interface(vm.interface()).has_value()};
+  config.next_hop = Ipv4Address(vm.next_hop());
   for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {
     config.additional_prefixes.push_back(make_prefix(prefix.address(), prefix.length()));
   }

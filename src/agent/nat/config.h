@@ -86,6 +86,8 @@ struct VmConfig {
   /// Another guest would get another `id`, so the guest is the same even after a reboot of the
   /// host.
   bool has_declared_guest = false;
+  /// The guest's default gateway, for which the translator answers echo requests.
+  Ipv4Address next_hop;
 };
 
 enum class LeaseState : std::uint8_t {

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "packet/checksum.h"
+
 namespace blocknat::nat {
 namespace {
 
@@ -60,6 +62,32 @@ void send_error_to_remote(TranslatorSink& sink, const Packet& packet,
                           const IcmpErrorFields& fields) {
   ErrorBuffer buffer;
   sink.send_to_border(packet.lease_id, build_icmp_error(buffer, fields, packet.get_bytes()));
+}
+
+void answer_echo_request(HostServices& host, std::uint64_t port_handle, const Packet& request,
+                         const ParsedPacket& parsed) {
+  if (!has_valid_checksums(request.get_bytes())) {
+    ++host.counters.parse_failures[ParseStatus::BadChecksum];
+    return;
+  }
+  const std::span message = request.get_bytes().subspan(parsed.ip_header_length);
+  const auto& icmp = view_header<IcmpHeader>(message.data());
+  std::vector<std::uint8_t> buffer(request.length);
+  const std::span reply = build_echo_packet(buffer, {.source = parsed.destination.address,
+                                                     .destination = parsed.source.address,
+                                                     .type = IcmpType::EchoReply,
+                                                     .identifier = icmp.identifier.get(),
+                                                     .sequence = icmp.sequence.get(),
+                                                     .payload = message.subspan(sizeof icmp)});
+  if (reply.size() <= host.options.vm_mtu) {
+    host.sink.send_to_vm(port_handle, reply);
+    return;
+  }
+  auto& ip = view_header<Ipv4Header>(reply.data());
+  ip.fragmentation.set(0);
+  ip.identification = view_header<Ipv4Header>(request.data).identification;
+  fragment_packet(reply, host.options.vm_mtu,
+                  [&](auto fragment) { host.sink.send_to_vm(port_handle, fragment); });
 }
 
 void reset_vm_endpoint(TranslatorSink& sink, std::uint64_t port_handle, const flow::Flow& flow) {

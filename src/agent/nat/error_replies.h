@@ -1,6 +1,6 @@
 #pragma once
 
-// The resets and ICMP errors that a translator generates.
+// The resets and ICMP messages that a translator generates.
 
 #include <optional>
 
@@ -17,6 +17,10 @@ void send_error_to_vm(TranslatorSink& sink, std::uint64_t port_handle,
 void reject_remote_packet(TranslatorSink& sink, const Packet& packet, const ParsedPacket& parsed);
 void send_error_to_remote(TranslatorSink& sink, const Packet& packet,
                           const IcmpErrorFields& fields);
+
+/// Answers a VM's echo request to its gateway.
+void answer_echo_request(HostServices& host, std::uint64_t port_handle, const Packet& request,
+                         const ParsedPacket& parsed);
 
 /// Each resets one endpoint of a TCP flow.
 void reset_vm_endpoint(TranslatorSink& sink, std::uint64_t port_handle, const flow::Flow& flow);

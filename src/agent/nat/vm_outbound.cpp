@@ -128,6 +128,9 @@ bool Vm::handle_special_packet(Packet& packet, const ParsedPacket& parsed,
   if (check == flow::PacketCheck::SpoofedSource) {
     flow::add_shared(get_state().spoofed_packets, 1);
     host_.count_drop(DropReason::SpoofedSource);
+  } else if (parsed.kind == PacketKind::EchoRequest && config_.next_hop != Ipv4Address() &&
+             parsed.destination.address == config_.next_hop) {
+    answer_echo_request(host_, config_.port_handle, packet, parsed);
   } else if (exceeds_router_limit(check)) {
     const IcmpErrorFields error = count_router_error(host_, check, host_.options.tunnel_mtu);
     if (parsed.kind != PacketKind::IcmpError &&
