@@ -28,12 +28,6 @@ SkippedFrames visit_host_frames(const Datagram& datagram,
   return {.unknown_host_count = unknown_host_count, .has_malformed_frame = reader.is_malformed()};
 }
 
-nat::Packet make_packet(std::span<std::uint8_t> bytes, LeaseId lease_id = {}) {
-  return {.data = bytes.data(),
-          .lease_id = lease_id,
-          .length = static_cast<std::uint32_t>(bytes.size())};
-}
-
 }  // namespace
 
 std::string_view to_string(IngressDrop reason) {
@@ -95,7 +89,7 @@ void AgentCore::read_tunnel_datagram(const Datagram& datagram, MonotonicTime cur
           return;
         }
         nat::Packet& packet = batch_[batch_size_++];
-        packet = make_packet(frame.get_packet(), frame.get_lease_id());
+        packet = nat::make_packet(frame.get_packet(), frame.get_lease_id());
         assign_host(packet, host_index);
         if (batch_size_ == kBatchSize) {
           forward_inbound_batch(current_time);
@@ -112,7 +106,7 @@ void AgentCore::discard_undeclared_datagram(const Datagram& datagram, MonotonicT
   // The sender may be a border that was added while this host could not reach the controllers.
   visit_host_frames(datagram, host_indexes_, [&](const tunnel::Frame& frame, HostIndex host_index) {
     if (frame.get_kind() == tunnel::FrameKind::Data) {
-      nat::Packet packet = make_packet(frame.get_packet(), frame.get_lease_id());
+      nat::Packet packet = nat::make_packet(frame.get_packet(), frame.get_lease_id());
       assign_host(packet, host_index);
       packet.translator->record_discarded_packet(packet, current_time);
     }
@@ -184,7 +178,7 @@ inline void AgentCore::assign_host(nat::Packet& packet, HostIndex host_index) {
 inline void AgentCore::add_outbound_packet(PortHandle port, std::span<std::uint8_t> bytes,
                                            MonotonicTime current_time) {
   nat::Packet& packet = batch_[batch_size_++];
-  packet = make_packet(bytes);
+  packet = nat::make_packet(bytes);
   packet.port_handle = port;
   if (batch_size_ == kBatchSize) {
     forward_outbound_batch(current_time);

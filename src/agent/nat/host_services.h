@@ -38,6 +38,11 @@ struct HostServices {
   std::uint64_t get_time_ns() const {
     return static_cast<std::uint64_t>(current_time.time_since_epoch().count());
   }
+  /// Returns what one VM may have of `limit`: 8 times what then remains for its neighbors.
+  std::int64_t compute_share(std::int64_t limit, std::int64_t used_by_others) const {
+    const std::int64_t remaining = std::max<std::int64_t>(limit - used_by_others, 0);
+    return attached_vm_count > 1 ? (remaining * 8 + 8) / 9 : remaining;
+  }
   void count_drop(DropReason reason) { ++counters.drops[reason]; }
   /// Parses `packet`, removes its padding, and counts a failure.
   [[gnu::always_inline]] ParseStatus parse_packet(Packet& packet, ParsedPacket& parsed) {

@@ -58,4 +58,10 @@ struct Packet {
   bool was_fragmented = false;
 };
 
+inline Packet make_packet(std::span<std::uint8_t> bytes, LeaseId lease_id = {}) {
+  return {.data = bytes.data(),
+          .lease_id = lease_id,
+          .length = static_cast<std::uint32_t>(bytes.size())};
+}
+
 }  // namespace blocknat::nat

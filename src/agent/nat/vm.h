@@ -2,15 +2,17 @@
 
 #include <cstdint>
 #include <functional>
-#include <list>
 #include <optional>
 #include <vector>
 
 #include "agent/flow/forwarding.h"
-#include "agent/flow/port_search.h"
 #include "agent/nat/collision_detector.h"
 #include "agent/nat/demand_planner.h"
+#include "agent/nat/maintenance_scheduler.h"
+#include "agent/nat/pending_packet_queue.h"
+#include "agent/nat/port_searcher.h"
 #include "agent/nat/sweep.h"
+#include "agent/nat/table_sizer.h"
 #include "agent/nat/verified_flows.h"
 #include "base/token_bucket.h"
 #include "packet/build.h"
@@ -46,18 +48,16 @@ class Vm final : public flow::FlowListener {
   bool add_foreign_tuple(LeaseId lease_id, const flow::Key& key);
 
   // Periodic work (vm_maintenance.cpp).
-  void request_evaluation();
+  void request_evaluation() { scheduler_.request_evaluation(); }
   /// Updates the VM's part of HostServices::live_flow_count.
   void update_live_count();
   /// Derives the VM's limit on live flows from that count.
   void update_flow_limit();
   /// Does a bounded slice of the work that is due.
   void handle_timeout();
-  MonotonicTime get_next_deadline() const {
-    return std::min(evaluation_deadline_, sweep_deadline_);
-  }
+  MonotonicTime get_next_deadline() const { return scheduler_.get_next_deadline(); }
   /// Returns true until a sweep has applied the last change of the declaration or the leases.
-  bool awaits_requested_sweep() const { return awaits_requested_sweep_; }
+  bool awaits_requested_sweep() const { return scheduler_.awaits_requested_sweep(); }
   const VmDemand& get_demand() const { return demand_; }
 
   // Long holds (vm_long_holds.cpp).
@@ -65,7 +65,7 @@ class Vm final : public flow::FlowListener {
   /// Writes the filter of each open range, if the host's long holds have changed.
   void publish_hold_filters();
 
-  // Packets (vm_outbound.cpp and vm_inbound.cpp).
+  // Packets (vm_outbound.cpp, vm_pending.cpp and vm_inbound.cpp).
   /// Returns true if the packet opened a flow.
   bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
   /// Sends the waiting packets that can open a flow now, and refuses the others.
@@ -102,13 +102,6 @@ class Vm final : public flow::FlowListener {
   void handle_signal() override { request_evaluation(); }
 
  private:
-  /// A first packet that waits for a port or for a larger table.
-  struct PendingPacket {
-    MonotonicTime deadline;
-    ParsedPacket parsed;
-    bool needs_space = false;
-    std::vector<std::uint8_t> bytes;
-  };
   enum class Outcome : std::uint8_t { Handled, Opened, NeedsPort, NeedsSpace };
   struct OutboundFlows;
 
@@ -139,10 +132,6 @@ class Vm final : public flow::FlowListener {
   std::uint32_t get_open_limit() const;
   void release_idle_leases();
   void resize_table();
-  std::uint32_t choose_bucket_count() const;
-  Duration get_shortest_timeout() const;
-  Duration get_sweep_interval() const;
-  MonotonicTime get_earliest_sweep_time() const;
   void schedule_work();
 
   Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
@@ -150,9 +139,6 @@ class Vm final : public flow::FlowListener {
   bool handle_special_packet(Packet& packet, const ParsedPacket& parsed, flow::PacketCheck check);
   flow::OpenResult open_flow(flow::Context& context, const Packet& packet,
                              const ParsedPacket& parsed, bool is_overloaded);
-  bool is_at_port_limit(const flow::Context& context);
-  bool count_to_port_limit(flow::Context context, bool has_budget);
-  flow::OpenResult search_all_ports(flow::Context& context);
   flow::OpenResult open_verified_flow(flow::Context& context, const Packet& packet,
                                       const ParsedPacket& parsed);
   /// Notes that a flow has no prospect of a port. Returns true if that newly permits evictions.
@@ -183,30 +169,23 @@ class Vm final : public flow::FlowListener {
   VmIndex index_;
   bool is_inherited_;
   bool has_guest_ = false;
-  bool awaits_requested_sweep_ = false;
   LeaseTable& leases_;
   PortPool ports_;
   Sweep sweep_;
   DemandPlanner planner_;
   VerifiedFlows verified_flows_{host_, tables_, ports_};
   CollisionDetector collision_detector_{tables_};
+  PortSearcher searcher_{host_, tables_, ports_};
+  PendingPacketQueue pending_packets_{host_};
+  TableSizer sizer_{host_, tables_};
+  MaintenanceScheduler scheduler_{host_, tables_, ports_};
   GatewayConfig gateway_;
   PoolStatus pool_status_;
   VmDemand demand_;
   SweepResult sweep_result_;
 
-  MonotonicTime evaluation_deadline_ = kNoDeadline;
-  MonotonicTime sweep_deadline_ = kNoDeadline;
-  /// The earliest times at which a spare block is released, all ports are searched, a resize starts
-  /// and waiting packets are tried again.
+  /// The earliest time at which a spare block is released.
   MonotonicTime release_time_;
-  MonotonicTime search_time_;
-  /// The hashes of the last destinations that is_at_port_limit found at the limit.
-  std::array<std::uint64_t, 8> limited_destination_hashes_{};
-  /// The TCP and datagram ports at the last search of all ports.
-  std::uint32_t searched_port_count_ = 0;
-  MonotonicTime resize_time_;
-  MonotonicTime retry_time_;
   /// The values of VmState's counters at the last census.
   std::uint32_t demand_count_;
   std::uint32_t identification_count_;
@@ -224,8 +203,6 @@ class Vm final : public flow::FlowListener {
   MonotonicTime held_destination_end_time_;
   std::uint32_t held_port_count_ = 0;
 
-  std::list<PendingPacket> pending_packets_;
-  std::uint32_t pending_cost_ = 0;
   /// A UDP or ICMP flow has had no prospect of a port since the last grant.
   bool is_out_of_ports_ = false;
   TokenBucket remote_error_limiter_;

@@ -9,55 +9,27 @@ namespace blocknat::nat {
 namespace {
 
 constexpr std::uint32_t kSweptBucketsPerSlice = 256;
-constexpr Duration kMinSweepInterval = 20ms;
-constexpr Duration kPressureSweepInterval = 200ms;
-/// Sweeps take about a twentieth of a CPU at most.
-constexpr Duration kMinSweepIntervalPerBucket = 4us;
-constexpr Duration kCreationPollInterval = 1ms;
-constexpr Duration kResizeRetryInterval = 1s;
-constexpr Duration kPendingRetryInterval = 20ms;
 constexpr std::size_t kMaxReleasesPerEvaluation = 512;
-
-constexpr Duration kMaxSweepDeferral = 1s;
-
-constexpr std::int64_t kGrowthPercent = 55;
-constexpr std::int64_t kShrinkPercent = 5;
-/// 2.4 GiB, for about 18 million records.
-constexpr std::int64_t kMaxHostBucketCount = std::int64_t{2} * flow::kMaxBucketCount;
-
-/// Returns what one VM may have of `limit`: 8 times what then remains for its neighbors.
-std::int64_t compute_share(std::int64_t limit, std::int64_t used_by_others,
-                           std::uint32_t vm_count) {
-  const std::int64_t remaining = std::max<std::int64_t>(limit - used_by_others, 0);
-  return vm_count > 1 ? (remaining * 8 + 8) / 9 : remaining;
-}
 
 }  // namespace
 
-void Vm::request_evaluation() {
-  evaluation_deadline_ = host_.current_time;
-  host_.request_timeout(host_.current_time);
-}
-
 void Vm::request_sweep() {
-  awaits_requested_sweep_ = true;
   sweep_.cancel_sweep();
-  sweep_deadline_ = host_.current_time;
-  request_evaluation();
+  scheduler_.request_sweep();
 }
 
 void Vm::handle_timeout() {
   // A sweep can find a range idle only if the range was closed first.
-  if (host_.current_time >= evaluation_deadline_) {
+  if (scheduler_.is_evaluation_due()) {
     evaluate_needs();
   }
-  if (host_.current_time >= sweep_deadline_) {
+  if (scheduler_.is_sweep_due()) {
     advance_sweep();
   }
 }
 
 void Vm::advance_sweep() {
-  sweep_deadline_ = host_.current_time + kSliceInterval;
+  scheduler_.record_sweep_slice();
   publish_hold_filters();
   if (!sweep_.is_running()) {
     if (tables_.is_moving() && !tables_.move_flows()) {
@@ -71,11 +43,10 @@ void Vm::advance_sweep() {
     sweep_result_ = *result;
     release_swept_epochs(*result);
     verified_flows_.end_expired_flows();
-    awaits_requested_sweep_ = false;
     downtime_ = {};
     flow::store_shared(get_state().peak_tuple_count, result->tuple_count);
-    sweep_deadline_ = kNoDeadline;
-    retry_time_ = {};
+    scheduler_.record_sweep_end();
+    pending_packets_.request_retry();
     release_idle_leases();
     evaluate_needs();
   }
@@ -88,7 +59,7 @@ void Vm::evaluate_needs() {
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
       std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_open_limit()));
-  if (has_changed && !pending_packets_.empty()) {
+  if (has_changed && !pending_packets_.is_empty()) {
     process_pending_packets(true);
   }
   update_demand();
@@ -99,19 +70,11 @@ void Vm::evaluate_needs() {
   publish_hold_filters();
   update_live_count();
   update_flow_limit();
-  if (!pending_packets_.empty()) {
-    const bool should_retry = has_changed || host_.current_time >= retry_time_;
-    retry_time_ = should_retry ? host_.current_time + kPendingRetryInterval : retry_time_;
-    process_pending_packets(should_retry);
+  if (!pending_packets_.is_empty()) {
+    process_pending_packets(pending_packets_.take_retry(has_changed));
   }
 
-  const std::int64_t capacity = std::int64_t{state.tables.bucket_count} * flow::kFlowsPerBucket;
-  const std::int64_t growth_count = capacity * kGrowthPercent / 100;
-  const std::int32_t record_count = flow::load_shared(state.record_count);
-  // The first record starts the sweeps. Above the growth count, a resize is running or impossible.
-  flow::store_shared(state.record_threshold, record_count <= 0              ? 0
-                                             : record_count <= growth_count ? growth_count
-                                                                            : INT32_MAX);
+  sizer_.publish_record_threshold();
   flow::store_shared(state.demand_threshold, demand_count_ + planner_.get_event_allowance());
   flow::replace_shared(state.has_signal, 1U, 0U);
   schedule_work();
@@ -143,8 +106,7 @@ PortCensus Vm::take_census() {
       .identification_count =
           identification_count - std::exchange(census_identification_count_, identification_count),
       .dns_server_count = flow::count_dns_servers(dns_server_bits),
-      .pending_count = static_cast<std::uint32_t>(
-          std::ranges::count(pending_packets_, false, &PendingPacket::needs_space)),
+      .pending_count = pending_packets_.count_port_requests(),
       .open_block_count = ports_.get_open_count(),
       .active_block_count = ports_.get_active_count(),
       .probation_block_count = ports_.get_probation_count(),
@@ -187,7 +149,7 @@ std::uint32_t Vm::get_open_limit() const {
   // record could not be released, so closing it would only refuse flows.
   const bool can_exchange_blocks =
       pool_status_.block_limit == 0 && gateway_.min_ports_per_vm != 0 &&
-      host_.is_control_plane_reachable && pending_packets_.empty() &&
+      host_.is_control_plane_reachable && pending_packets_.is_empty() &&
       ports_.get_probation_count() == 0 && flow::load_shared(get_state().record_count) <= 0;
   return can_exchange_blocks ? 0 : get_block_limit();
 }
@@ -214,54 +176,13 @@ void Vm::release_idle_leases() {
   }
 }
 
-std::uint32_t Vm::choose_bucket_count() const {
-  const flow::VmState& state = get_state();
-  const std::int64_t bucket_count = state.tables.bucket_count;
-  const std::int64_t capacity = bucket_count * flow::kFlowsPerBucket;
-  const std::int64_t record_count =
-      flow::load_shared(state.record_count) + std::ssize(pending_packets_);
-  // The kernel program can then use every open port toward two destinations without the agent.
-  const std::int64_t port_bucket_count =
-      std::int64_t{std::min(demand_.desired_block_count, ports_.get_active_count())} *
-      gateway_.block_size * 2 / flow::kFlowsPerBucket;
-  constexpr std::int64_t kLargeRecordCount = 1 << 18;
-  const std::int64_t ideal_count =
-      std::max({record_count * (record_count < kLargeRecordCount ? 5 : 3) / flow::kFlowsPerBucket,
-                port_bucket_count * 3 / 2, std::int64_t{host_.options.min_bucket_count}});
-  if (record_count * 100 < capacity * kShrinkPercent && ideal_count * 2 <= bucket_count) {
-    return static_cast<std::uint32_t>(ideal_count);
-  }
-  const std::int64_t allowed_count = std::min(
-      {ideal_count, std::int64_t{flow::kMaxBucketCount},
-       std::max<std::int64_t>(compute_share(kMaxHostBucketCount, host_.bucket_count - bucket_count,
-                                            host_.attached_vm_count),
-                              host_.options.min_bucket_count)});
-  const bool needs_growth = bucket_count == 0 || port_bucket_count > bucket_count ||
-                            record_count * 100 > capacity * kGrowthPercent;
-  return static_cast<std::uint32_t>(
-      needs_growth && allowed_count * 2 >= bucket_count * 3 ? allowed_count : bucket_count);
-}
-
 void Vm::resize_table() {
-  if (!tables_.is_creating()) {
-    if (tables_.is_moving() || host_.current_time < resize_time_) {
-      return;
-    }
-    const std::uint32_t bucket_count = choose_bucket_count();
-    if (bucket_count == get_state().tables.bucket_count) {
-      return;
-    }
-    tables_.start_resize(bucket_count);
-  }
-  const Result<bool> is_finished = tables_.finish_creation();
-  if (!is_finished) {
-    resize_time_ = host_.current_time + kResizeRetryInterval;
-    host_.sink.report_error(is_finished.error());
-  } else if (*is_finished) {
+  const std::int64_t block_count = std::min(demand_.desired_block_count, ports_.get_active_count());
+  if (sizer_.resize_table({.open_port_count = block_count * gateway_.block_size,
+                           .pending_count = pending_packets_.get_packet_count()})) {
     ports_.invalidate_selection();
     sweep_.cancel_sweep();
-    sweep_deadline_ = host_.current_time;
-    host_.request_timeout(sweep_deadline_);
+    scheduler_.schedule_sweep();
   }
 }
 
@@ -278,8 +199,8 @@ void Vm::update_flow_limit() {
     state.max_live_count = 0;
     return;
   }
-  const std::int64_t share = compute_share(
-      host_.options.max_flows, host_.live_flow_count - live_count_, host_.attached_vm_count);
+  const std::int64_t share =
+      host_.compute_share(host_.options.max_flows, host_.live_flow_count - live_count_);
   const bool has_own_limit = gateway_.max_flows_per_vm != 0 && gateway_.max_flows_per_vm <= share;
   const std::int64_t limit = has_own_limit ? gateway_.max_flows_per_vm : share;
   // All VMs may open flows at once, so each gets an equal part of what is free, and signals when it
@@ -297,55 +218,13 @@ void Vm::update_flow_limit() {
   state.live_threshold = std::min(state.live_threshold, planner_.get_live_threshold());
 }
 
-/// A timeout ends late by one interval at most: a thirtieth of the shortest one, or an eighth where
-/// the sweeps would be a large part of a connection's cost.
-Duration Vm::get_sweep_interval() const {
-  constexpr std::int32_t kMinBusyRecordCount = 1000;
-  const flow::VmState& state = get_state();
-  Duration interval = get_shortest_timeout() /
-                      (flow::load_shared(state.record_count) < kMinBusyRecordCount ? 30 : 8);
-  if (pool_status_.is_under_pressure && ports_.has_closed_range()) {
-    interval = std::min(interval, kPressureSweepInterval);
-  }
-  return std::max(
-      {interval, kMinSweepInterval, kMinSweepIntervalPerBucket * state.tables.bucket_count});
-}
-
-Duration Vm::get_shortest_timeout() const {
-  return std::min<Duration>({gateway_.tcp_established_timeout, gateway_.tcp_transitory_timeout,
-                             gateway_.udp_timeout, gateway_.icmp_timeout, gateway_.reuse_delay,
-                             60s});
-}
-
-/// Short timeouts must not make a VM without traffic sweep its table many times a second.
-MonotonicTime Vm::get_earliest_sweep_time() const {
-  if (ports_.has_closed_range() || ports_.get_probation_count() != 0 || tables_.is_moving() ||
-      sweep_result_.has_skipped_record) {
-    return host_.current_time;
-  }
-  const Duration delay = std::min<Duration>(
-      {sweep_result_.first_expiry_ms * 1ms, get_shortest_timeout(), kMaxSweepDeferral});
-  return std::max(host_.current_time, sweep_result_.start_time + delay - get_sweep_interval());
-}
-
 void Vm::schedule_work() {
-  const MonotonicTime current_time = host_.current_time;
-  evaluation_deadline_ = tables_.is_creating()      ? current_time + kCreationPollInterval
-                         : pending_packets_.empty() ? kNoDeadline
-                                                    : retry_time_;
-  const bool has_work = flow::load_shared(get_state().record_count) > 0 || planner_.is_decaying() ||
-                        ports_.has_closed_range() || ports_.get_probation_count() != 0 ||
-                        tables_.is_moving() || current_time < resize_time_ ||
-                        sweep_.is_recount_pending() || held_port_count_ != 0 ||
-                        sweep_result_.tuple_count + sweep_result_.busy_count != 0;
-  if (has_work) {
-    const Duration interval = get_sweep_interval();
-    const MonotonicTime earliest_time = get_earliest_sweep_time();
-    // The VMs of a host sweep at the same moments, and other hosts at other ones.
-    const Duration phase = (earliest_time.time_since_epoch() + host_.sweep_phase) % interval;
-    sweep_deadline_ = std::min(sweep_deadline_, earliest_time + interval - phase);
-  }
-  host_.request_timeout(get_next_deadline());
+  scheduler_.schedule_work({.gateway = gateway_,
+                            .last_sweep = sweep_result_,
+                            .retry_time = pending_packets_.get_retry_time(),
+                            .is_under_pressure = pool_status_.is_under_pressure,
+                            .needs_sweeps = planner_.is_decaying() || sizer_.awaits_retry() ||
+                                            sweep_.is_recount_pending() || held_port_count_ != 0});
 }
 
 }  // namespace blocknat::nat
