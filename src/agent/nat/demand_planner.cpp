@@ -37,6 +37,18 @@ std::uint32_t count_unshared_ports(std::uint32_t live_count) {
   return std::min(live_count * 3 / 2 + live_count * live_count / kMaxCount, kMaxCount);
 }
 
+/// Returns the ports for a VM whose destinations have proved to share servers. Each collision adds
+/// some, so that a crawler's occasional one costs little.
+std::uint32_t count_collision_ports(double collision_count, const PortCensus& census,
+                                    std::uint32_t open_port_count, const PoolStatus& pool) {
+  constexpr double kPortsPerCollision = 64;
+  const double max_count = census.live_count * (pool.is_under_pressure ? 2.0 : 4.0);
+  return collision_count < 0.5 ? 0
+                               : static_cast<std::uint32_t>(std::min(
+                                     max_count, std::min(census.live_count, open_port_count) +
+                                                    collision_count * kPortsPerCollision));
+}
+
 std::uint32_t compute_max_block_count(const PortCensus& census, const GatewayConfig& gateway) {
   return gateway.max_ports_per_vm != 0
              ? to_block_count(std::uint64_t{gateway.max_ports_per_vm} + census.unavailable_count,
@@ -82,6 +94,7 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
   trend_events_.add_events(census.event_count, elapsed);
   fragmented_datagrams_.add_events(census.fragmented_count, elapsed);
   identifications_.add_events(census.identification_count, elapsed);
+  collisions_.add_events(std::exchange(collision_count_, 0), elapsed);
   has_fragmentable_segments_ &=
       census.identification_count != 0 || identifications_.get_count() >= 1;
   if (census.dns_server_count >= kMinResolverServerCount) {
@@ -121,6 +134,9 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
                            static_cast<std::uint32_t>(std::min(fragmented_datagrams_.get_count(),
                                                                kMaxIdentificationCount))});
   }
+  const std::uint32_t collision_port_count =
+      count_collision_ports(collisions_.get_count(), census, open_port_count, pool);
+  port_count = std::max(port_count, collision_port_count);
   const std::uint32_t floor_count =
       std::max(to_block_count(gateway.min_ports_per_vm, gateway), census.floor_lease_count);
   std::uint32_t required_count = std::max(to_block_count(census.busy_count, gateway), floor_count);
@@ -150,8 +166,8 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
                         ? INT32_MAX
                         : static_cast<std::int32_t>(desired_port_count * 3 / 4);
   const std::uint32_t urgent_port_count =
-      std::max(census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom),
-               unshared_port_count * 8 / 9);
+      std::max({census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom),
+                unshared_port_count * 8 / 9, collision_port_count});
   VmDemand demand{
       .desired_block_count = desired_block_count_,
       .required_block_count = std::min(required_count, max_count),

@@ -58,6 +58,8 @@ class DemandPlanner {
 
   /// Notes a first packet that found no port.
   void record_shortage(IpProtocol protocol, MonotonicTime current_time);
+  /// Notes a SYN that has met a live connection of the VM at its server.
+  void record_collision() { ++collision_count_; }
   void record_grant() { shortage_end_time_ = {}; }
   /// Sets every field of the result but the IDs.
   VmDemand plan_demand(const PortCensus& census, const GatewayConfig& gateway,
@@ -84,6 +86,9 @@ class DemandPlanner {
   /// Receivers wait up to 30 s for a datagram's missing fragment.
   RecentCount fragmented_datagrams_{45s};
   RecentCount identifications_{45s};
+  RecentCount collisions_{45s};
+  /// Since the last plan.
+  std::uint32_t collision_count_ = 0;
   MonotonicTime plan_time_;
   MonotonicTime shortage_end_time_;
   MonotonicTime datagram_end_time_;

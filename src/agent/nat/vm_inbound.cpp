@@ -101,7 +101,13 @@ bool Vm::avoid_collision(flow::Context& context) {
   if (may_be_live && old_state == FlowState::Opening &&
       flow::commit_control(context, *flow::find_record(context, context.slot), control)) {
     flow::record_transition(context, get_state(), old_state, FlowEvent::Reset);
+    // The next ports in turn are probably the other destination's too.
+    flow::store_shared(flow::find_destination_group(context, get_state())->cursor, 0);
     request_syn_retransmission(host_.sink, config_.port_handle, context.flow);
+    if (live_flow) {
+      planner_.record_collision();
+      request_evaluation();
+    }
   }
   // The load balancer may attribute the server's segments to the SYN until it sees the VM's next.
   if (live_flow && live_flow->control.state == FlowState::Established &&

@@ -146,6 +146,43 @@ TEST_P(CollisionTest, ChallengeForAnUnknownConnectionIsStillReset) {
   EXPECT_EQ(get_transport_header<TcpHeader>(sink.border_packets.at(0)).sequence.get(), unknown_end);
 }
 
+TEST_F(PortChoiceTest, CollisionsLeaseThePortsThatOneBackendNeeds) {
+  for (const auto [is_under_pressure, connection_count] :
+       {std::pair(false, 4000), std::pair(true, 120)}) {
+    reset_translator();
+    grant_blocks(1);
+    set_pool_status({.is_under_pressure = is_under_pressure});
+    std::map<Endpoint, Connection> backend_connections;
+    for (int index = 0; index < connection_count; ++index) {
+      const Connection initial{.vm_index = vm,
+                               .client = {kVmAddress, ++last_client_port},
+                               .server = get_frontend(index % 2),
+                               .client_sequence = last_client_port * 0x9e3779b1U};
+      for (int attempt = 0;; ++attempt) {
+        ASSERT_LT(attempt, 6) << "index=" << index;
+        Connection connection = initial;
+        ASSERT_TRUE(send_from_client(connection, kTcpSyn));
+        const auto other = backend_connections.find(connection.public_endpoint);
+        if (other == backend_connections.end()) {
+          ASSERT_TRUE(send_from_server(connection, kTcpSyn | kTcpAck));
+          ASSERT_TRUE(send_from_client(connection, kTcpAck));
+          backend_connections[connection.public_endpoint] = connection;
+          break;
+        }
+        send_inbound(make_tcp_packet({connection.server, connection.public_endpoint, 1,
+                                      other->second.client_sequence + other->second.sequence_shift,
+                                      kTcpAck}));
+        advance_time(10ms);
+        grant_demand();
+      }
+      advance_time(1ms);
+      grant_demand();
+    }
+    EXPECT_TRUE(sink.border_packets.empty());
+    EXPECT_LE(get_demand().leased_block_count, 4 * connection_count / 64);
+  }
+}
+
 class PairingTest : public PortChoiceTest {
  protected:
   /// Keeps the blocks of both addresses open.
