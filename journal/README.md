@@ -59,6 +59,7 @@ The reasons for the design, including what failed. A file describes the system a
 
 - [Control protocol](decisions/control-protocol.md): any controller serves any agent, from a watermark.
 - [Store recovery](decisions/store-recovery.md): an etcd member never votes from its own disk after a restart.
+- [Restores](decisions/restores.md): any controller accepts, and the leader learns the replaced state from the borders.
 - [Scale](decisions/control-plane-scale.md): the batching and snapshots that 3,000 hosts need.
 - [Five controllers](decisions/controller-growth.md): growth by a cold start instead of joint quorums.
 

@@ -97,6 +97,9 @@ class ControllerCore : public ControlPlane {
   void record_input(MonotonicTime current_time);
   void record_heartbeat(HostId host_id, const proto::AgentReport& report);
   void log_address_mismatch(const std::string& border_name, const proto::BorderReport& report);
+  /// Returns whether `report` is from another machine than the member that has its name.
+  bool is_from_other_machine(const std::string& border_name,
+                             const proto::BorderReport& report) const;
   void route_host_request(proto::HostRequest request);
   void append_pushed_entries(proto::PeerMessage& message);
   void submit_command(proto::Command command, CommandCallback callback,

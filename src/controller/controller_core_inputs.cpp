@@ -113,6 +113,13 @@ void ControllerCore::log_address_mismatch(const std::string& border_name,
   }
 }
 
+bool ControllerCore::is_from_other_machine(const std::string& border_name,
+                                           const proto::BorderReport& report) const {
+  return report.underlay_address() != 0 && !report.caught_up() &&
+         has_member_at_other_address(log_.get_head_state(), border_name,
+                                     Ipv4Address(report.underlay_address()));
+}
+
 void ControllerCore::handle_border_report(SessionId session_id, const std::string& border_name,
                                           const proto::BorderReport& report,
                                           MonotonicTime current_time) {
@@ -125,10 +132,8 @@ void ControllerCore::handle_border_report(SessionId session_id, const std::strin
   }
   // That process is not the member, which would otherwise be neither drained nor silent. It still
   // follows the log, to learn when the member has left.
-  const ClusterState& state = log_.get_head_state();
-  if (report.underlay_address() != 0 && !report.caught_up() &&
-      !state.get_revision().is_before(from_proto(report.applied_revision())) &&
-      has_member_at_other_address(state, border_name, Ipv4Address(report.underlay_address()))) {
+  if (is_from_other_machine(border_name, report) &&
+      !log_.get_committed_revision().is_before(from_proto(report.applied_revision()))) {
     border_publisher_.handle_report(session_id, report, current_time);
     return;
   }

@@ -137,7 +137,8 @@ proto::PeerStatus ControllerCore::make_peer_status() const {
   status.set_leader_term(leader_ ? leader_->get_term() : 0);
   status.set_hears_leader(peers_.find_leader(current_time_) != nullptr);
   for (const auto& [name, border] : borders_.get_records()) {
-    if (border.is_heard(current_time_)) {
+    // A follower records such a machine's report whenever that is ahead of its log.
+    if (border.is_heard(current_time_) && !is_from_other_machine(name, border.report)) {
       status.add_heard_borders(name);
     }
   }

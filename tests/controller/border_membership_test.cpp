@@ -185,7 +185,12 @@ TEST_P(BorderMembershipTest, RollbackOfAPruneFencesAfterOneWaitForTheWitnesses) 
   }
   apply_manifest();
   ASSERT_EQ(get_leases().get_fencing_count(), 2);
-  EXPECT_TRUE(run_until([&] { return get_leases().get_fencing_count() == 0; }, kPermitWait + 2s));
+  run_for(200ms);
+  for (const proto::Border& member : get_leader().get_state().get_border_membership().members()) {
+    EXPECT_FALSE(member.drained()) << member.name();
+  }
+  EXPECT_TRUE(
+      run_until([&] { return get_leases().get_fencing_count() == 0; }, kPermitWait + 1800ms));
   EXPECT_TRUE(wait_for_convergence(3 * kPermitWait));
 }
 

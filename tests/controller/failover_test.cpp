@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/tunnel.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::controller {
@@ -190,7 +191,7 @@ TEST_P(HistoryLossTest, StopsGrantsUntilForcedEpochRevokesEveryBlock) {
   EXPECT_FALSE(has_alert("HistoryLost"));
   EXPECT_EQ(agents[0].get_lease_count(), 0);
   restart_agent(1, /*proves_predecessor_dead=*/true);
-  EXPECT_FALSE(lease_blocks(1, 1, kReuseDelay - 2s));
+  EXPECT_FALSE(lease_blocks(1, 1, tunnel::EgressPermit::kMaxLifetime + kReuseDelay - 2s));
   ASSERT_TRUE(lease_blocks(1, 1, 3s));
   for (const auto& [lease_id, lease] : agents[1].view.get_leases()) {
     EXPECT_EQ(lease.probation_ms() * 1ms, 10min);

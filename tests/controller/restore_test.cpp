@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "protocol/tunnel.h"
 #include "state/member_addresses.h"
 #include "state/replaced_state.h"
 #include "tests/controller/test_region.h"
@@ -245,6 +246,16 @@ TEST_F(RestoreTest, BackupOfAnotherClusterGivesTheFixedBoundAndKeepsTheRunningBo
   EXPECT_EQ(get_leases().get_probation_duration(kShopAddress), kUnknownHistoryProbation);
 }
 
+TEST_F(RestoreTest, FenceWaitsForEgressPermitsThatTheBackupDoesNotKnow) {
+  manifest.mutable_settings()->set_direct_egress(true);
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  ASSERT_TRUE(restore_backup(backup));
+  run_for(tunnel::EgressPermit::kMaxLifetime);
+
+  EXPECT_GT(get_leases().get_fencing_count(), 0);
+  EXPECT_TRUE(run_until([&] { return get_leases().get_fencing_count() == 0; }, 3s));
+}
+
 TEST_F(RestoreTest, UnusedAddressNeedsNoProbationAfterAQuorumRead) {
   ASSERT_TRUE(restore_backup(backup));
   run_for(10s);
@@ -266,7 +277,7 @@ TEST_F(RestoreTest, NewAddressWaitsForNoOtherGatewaysDelays) {
   restore_without_quorum();
   add_gateway();
 
-  ASSERT_TRUE(wait_for_new_address(kReuseDelay + 1s));
+  ASSERT_TRUE(wait_for_new_address(tunnel::EgressPermit::kMaxLifetime + kReuseDelay));
   EXPECT_EQ(get_leases().get_probation_duration(kNewAddress), kUnknownHistoryProbation);
 }
 

@@ -297,6 +297,27 @@ TEST_F(RevocationTest, FenceCommandWaitsWhilePartitionedBordersReconnect) {
   EXPECT_TRUE(fenced_borders.empty());
 }
 
+TEST_F(RevocationTest, FenceCommandSparesABorderThatReturnsJustAfterTheWitnesses) {
+  const auto set_witnesses_reachable = [&](bool is_reachable) {
+    for (TestBorder& border : borders) {
+      border.reaches_witnesses = is_reachable;
+    }
+  };
+  fence_command_succeeds = true;
+  border_heard_hosts = {1, 2, 3, 4};
+  run_for(2s);
+  borders[0].is_connected = false;
+  set_witnesses_reachable(false);
+  restart_agent(0, /*proves_predecessor_dead=*/false);
+  run_for(2 * kHostTimeout);
+  set_witnesses_reachable(true);
+  run_for(1500ms);
+  borders[0].is_connected = true;
+
+  ASSERT_TRUE(run_until([&] { return get_quarantined_count() == 2; }, 1s));
+  EXPECT_TRUE(fenced_borders.empty());
+}
+
 TEST_F(RevocationTest, AddressMovesWhenItsHoldersRelease) {
   move_shop_address_to_bank();
   run_for(1s);

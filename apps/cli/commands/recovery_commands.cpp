@@ -74,10 +74,9 @@ Status request_override(const Arguments& arguments, api::ApiClient& client, std:
       "cold start begun; apply your manifests, and follow it with `blocknat status`";
   if (format_field(result, "/history_known") == "no") {
     summary += fmt::format(
-        "\nThe latest state is unknown, so UDP and ICMP get a probation of at least {}. Start "
-        "every "
-        "border with its disk.",
-        format_duration(kUnknownHistoryProbation));
+        "\nThe latest state is unknown, so UDP and ICMP get a probation of at least {} minutes. "
+        "Start every border with its disk.",
+        kUnknownHistoryProbation / 1min);
   }
   print_result(arguments.options, result, summary);
   return {};

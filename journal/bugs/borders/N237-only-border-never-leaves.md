@@ -1,18 +1,17 @@
 # N237: the only border does not leave while its replacement runs under its name
 
-**Open. Found by** an independent tester, a model, that followed the error message of [N115](N115-border-replaced-under-its-name.md) in a region with three controllers and one border. The
+**Found by** an independent tester, a model, that followed the error message of [N115](N115-border-replaced-under-its-name.md) in a region with three controllers and one border. The
 border was powered off, its replacement started at another address, and the old one was deleted and confirmed down. A minute later it was still a member, `FenceBlocked` named it again, and `apply`
 refused the new address. Since [N221](../restores/N221-name-reused-after-a-restore.md), that also applies after a restore.
 
 With one controller, or with the replacement stopped, the member leaves 40 s after the confirmation. With a second border, it leaves at once.
 
-**Probable cause**, from the code and those controls. `handle_border_report` ignores the replacement only if the controller's head is not behind the report. A follower that lags by one entry
+**Cause.** `handle_border_report` ignores the replacement only if the controller's head is not behind the report. A follower that lags by one entry
 records it, so the border counts as heard, and `track_silent_borders` cancels its retirement. Without a border, the rounds need 40 s without that.
 
-**Not fixed.** The rule decides which border a fence may skip, and no change to it was tried.
+**Fix.** A controller does not tell its peers that it hears a border whose report is from another machine. It still records that report,
+which a cold start needs as evidence of a newer log.
 
-**Workaround.** Stop the replacement, confirm the border down again, and wait until it has left. Or declare the replacement under a new name, which takes seconds.
+**Cost.** None.
 
-**Cost.** The region has no egress until the operator does either.
-
-**Test.** `test_only_border_leaves_while_its_replacement_runs` is an expected failure. It failed in 10 of 10 runs.
+**Test.** `test_only_border_leaves_while_its_replacement_runs`, which failed in 10 of 10 runs without the fix.

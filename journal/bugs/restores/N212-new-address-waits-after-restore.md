@@ -1,4 +1,6 @@
-# N212: after a restore, a new address waits for the longest timeout of any gateway (open)
+# N212: after a restore, a new address waits for the longest timeout of any gateway
+
+Since fixed by the [redesign of restores](../../decisions/restores.md).
 
 **Found by** an independent tester, a model. One tenant had a `udp_timeout` of 2 h, in one run only for 0.1 s before the backup. After the restore, another tenant's address, which the
 backup lacked, stayed `pending` for the 130 s of the run, and all its connections were refused. By the code that lasts as long as the timeout, and each new leader starts it again.

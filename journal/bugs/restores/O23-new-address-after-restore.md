@@ -1,4 +1,6 @@
-# O23: after a restore, each new address carries only TCP at first (open)
+# O23: after a restore, each new address carries only TCP at first
+
+Since fixed by the [redesign of restores](../../decisions/restores.md).
 
 **Found by** an independent tester (a model): a never used address refused UDP for 80 s, long after a restore.
 

@@ -4,6 +4,7 @@
 
 #include "state/features.h"
 #include "state/member_addresses.h"
+#include "state/resources/underlay.h"
 
 namespace blocknat::controller {
 namespace {
@@ -103,6 +104,22 @@ std::optional<proto::BorderMembership> plan_membership_change(const ClusterView&
   const bool has_additions = add_borders(view, current_time, membership);
   const bool has_removals = remove_borders(view, current_time, membership);
   return has_additions || has_removals ? std::optional(membership) : std::nullopt;
+}
+
+std::optional<proto::BorderMembership> plan_redeclarations(const ClusterState& state) {
+  std::optional<proto::BorderMembership> membership;
+  for (const proto::Border& member : state.get_border_membership().members()) {
+    const proto::Border* border = state.get_resources().get_borders().find_by_name(member.name());
+    if (border != nullptr && border->uid() != member.uid() &&
+        get_underlay(*border) == get_underlay(member)) {
+      if (!membership) {
+        membership = state.get_border_membership();
+      }
+      remove_member(member.name(), *membership);
+      add_member(*border, *membership);
+    }
+  }
+  return membership;
 }
 
 Status check_member_addresses(const ClusterState& state, const proto::ResourceChangeSet& changes) {

@@ -109,6 +109,10 @@ std::vector<const proto::Border*> FenceBarrier::collect_first_round(MonotonicTim
 
 void FenceBarrier::advance_first_round(MonotonicTime current_time) {
   const std::vector<const proto::Border*> missing_borders = collect_first_round(current_time);
+  // The end of a partition can start a fence, or return its witnesses, before the borders
+  // reconnect.
+  rounds_->fence_command_timer.record_condition(
+      has_requested_work() && is_witnessed() && can_skip_missing_borders(), current_time);
   if (rounds_->needs_marker) {
     // Borders that lack the witnesses' marker cannot start without a controller, so none is written
     // while the rounds cannot pass.
@@ -121,7 +125,7 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
   } else if ((missing_borders.empty() && is_witnessed()) || advance_permit_wait(current_time)) {
     start_second_round(current_time);
   } else if (options_.has_fence_command && current_time >= fence_retry_time_ &&
-             has_requested_work() && is_witnessed() && can_skip_missing_borders() &&
+             rounds_->fence_command_timer.has_held_for(kReconnectDelay, current_time) &&
              std::ranges::all_of(missing_borders, [&](const proto::Border* border) {
                return may_power_off(*border, current_time);
              })) {

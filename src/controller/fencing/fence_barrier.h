@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/condition_timer.h"
 #include "base/random.h"
 #include "controller/fencing/witness_planner.h"
 #include "controller/interface/controller_options.h"
@@ -72,6 +73,8 @@ class FenceBarrier {
     /// The boot ID of each border in the first round.
     BootIds boot_ids;
     std::optional<PermitWait> permit_wait;
+    /// Runs while only borders that the fence command may power off are missing.
+    ConditionTimer fence_command_timer;
     /// Nonzero while the fence command runs.
     std::uint64_t fence_id = 0;
     /// Nonzero in the second round.

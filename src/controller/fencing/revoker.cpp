@@ -49,6 +49,11 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
   } else {
     change_membership(current_time);
   }
+  if (auto membership = plan_redeclarations(view_.get_state())) {
+    proto::LogRecord record;
+    *record.mutable_border_membership() = std::move(*membership);
+    builder_.stage_record(std::move(record));
+  }
   builder_.stage_transition(fenced_blocks_.take_due_blocks(leases, current_time),
                             BlockState::Quarantined);
   builder_.stage_transition(quarantined_blocks_.take_due_blocks(leases, current_time),
@@ -116,10 +121,11 @@ void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime cu
   // No border gives these leases' holders an egress permit any more, but they may have one (S12).
   // A log that release 0.1.0 wrote may have direct_egress without has_had_direct_egress.
   const proto::Settings& settings = view_.get_state().get_resources().get_settings();
-  const Duration permit_wait = settings.direct_egress() || settings.has_had_direct_egress()
-                                   ? tunnel::EgressPermit::kMaxLifetime
-                                   : 0s;
   for (const LeaseReference& lease : result.fenced_leases) {
+    // The history that a RevokeAll has replaced may have had direct egress.
+    const bool may_have_permit =
+        settings.direct_egress() || settings.has_had_direct_egress() || !lease.lease_id.is_valid();
+    const Duration permit_wait = may_have_permit ? tunnel::EgressPermit::kMaxLifetime : 0s;
     fenced_blocks_.add_lease(lease, current_time + permit_wait);
   }
   if (view_.is_membership_changing()) {

@@ -5,16 +5,16 @@ import pathlib
 import time
 
 from dev_cluster import wait_until
-from known_bugs import assert_fixed, mark_known_bug
 
 
-@mark_known_bug("N237", "a running replacement cancels the confirmation that the only border is down", is_race=True)
 def test_only_border_leaves_while_its_replacement_runs(create_cluster):
     cluster = create_cluster().start("--borders", 2, "--hosts", 2)
     spare = cluster.get_nodes()["border-1"]
     command = pathlib.Path(f"/proc/{spare['pid']}/cmdline").read_text().split("\0")[:-1]
     wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_witnesses"), timeout=60)
     cluster.run_cli("delete", "border", "border-1", "--wait")
+    wait_until(lambda: "not found" in cluster.run_cli("border", "confirm-down", "border-1", check=False).stderr,
+               60, "the removal of border-1 to settle")
     cluster.run_cli("dev", "power-off", "border-0", "border-1")
     cluster.spawn_in("border-1", *(
         argument.replace("credentials/border-1", "credentials/border-0").replace("disks/border-1", "disks/spare")
@@ -30,6 +30,6 @@ def test_only_border_leaves_while_its_replacement_runs(create_cluster):
     deadline = time.monotonic() + 60
     is_confirmed = False
     while not is_successful("apply", "-f", manifest_path):
-        assert_fixed(time.monotonic() < deadline, f"border-0 is still a member (is_confirmed={is_confirmed})")
+        assert time.monotonic() < deadline, f"border-0 is still a member (is_confirmed={is_confirmed})"
         is_confirmed = is_confirmed or is_successful("border", "confirm-down", "border-0")
         time.sleep(1)

@@ -1,0 +1,83 @@
+"""A restore after the controllers have lost their disks grants no block until it knows every border."""
+
+import contextlib
+import json
+import subprocess
+
+from dev_cluster import BLOCKNAT, wait_until
+from tcp_pairs import TcpServer
+
+CONTROLLERS = ["controller-0", "controller-1", "controller-2"]
+BORDERS = ["border-0", "border-1", "border-2"]
+
+
+def start_cluster(create_cluster, tmp_path):
+    gateway = dict(name="shop", addresses=["203.0.113.1"], udp_timeout="3s", icmp_timeout="3s", reuse_delay="2s")
+    vm = dict(name="web", gateway="shop", host="host-0", address="10.0.0.5", interface="v-web")
+    manifest_path = tmp_path / "region.json"
+    manifest_path.write_text(json.dumps(dict(gateways=[gateway], vms=[vm])))
+    return create_cluster().start("--hosts", 1, "--borders", 3, "-f", manifest_path)
+
+
+def get_status(cluster):
+    return json.loads(cluster.run_cli("status", "-o", "json", check=False).stdout or "{}")
+
+
+def wait_for_fence_alert(cluster, expected_text):
+    wait_until(lambda: any(alert["name"] == "FenceBlocked" and expected_text in alert["message"]
+                           for alert in get_status(cluster).get("alerts", [])), 60, f"an alert with {expected_text!r}")
+
+
+def wait_for_condition(cluster, names, condition):
+    def has_condition(name):
+        with contextlib.suppress(OSError):
+            return cluster.get_metric(name, "blocknat_border_condition", condition=condition) == 1
+        return False
+
+    wait_until(lambda: all(map(has_condition, names)), 60, f"{names} to be {condition}")
+
+
+def test_border_that_starts_after_the_restore_names_the_borders_that_the_backup_lacks(create_cluster, tmp_path):
+    cluster = start_cluster(create_cluster, tmp_path)
+    nodes = cluster.get_nodes()
+    for name in BORDERS[1:]:
+        cluster.run_cli("delete", "border", name, "--yes")
+    wait_for_condition(cluster, BORDERS[1:], "not_member")
+    cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    cluster.apply_manifest(borders=[dict(name=name, underlay=nodes[name]["address"]) for name in BORDERS[1:]])
+    wait_for_condition(cluster, BORDERS, "healthy")
+    sequence = cluster.get_metric("border-1", "blocknat_border_applied_sequence")
+    wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_durable_sequence") >= sequence)
+    cluster.run_cli("dev", "power-off", *CONTROLLERS, *BORDERS)
+    cluster.run_cli("dev", "start", *CONTROLLERS, "--disk", "empty")
+
+    cluster.run_cli("backup", "restore", tmp_path / "region.backup", "--yes")
+    cluster.run_cli("dev", "start", "border-0")
+
+    wait_for_fence_alert(cluster, "[border-1, border-2] have not")
+    assert wait_until(lambda: get_status(cluster).get("blocks"))["leased"] == 0
+
+    cluster.run_cli("dev", "start", *BORDERS[1:])
+    wait_until(lambda: get_status(cluster).get("blocks", {}).get("leased"), 120, "a lease")
+
+
+def test_restore_after_the_loss_of_every_disk_waits_for_the_operator(create_cluster, tmp_path):
+    cluster = start_cluster(create_cluster, tmp_path)
+    cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    assert "no restore" in cluster.run_cli("border", "confirm-down", "--unlisted", check=False).stderr
+    cluster.run_cli("dev", "power-off", *CONTROLLERS, *BORDERS)
+    cluster.run_cli("dev", "start", "controller-0", *BORDERS, "--disk", "empty")
+
+    # The command also waits for a majority of the controllers to start.
+    with subprocess.Popen([BLOCKNAT, "backup", "restore", tmp_path / "region.backup", "--yes"],
+                          env=cluster.environment, stdout=subprocess.PIPE, text=True) as restore:
+        cluster.run_cli("dev", "start", *CONTROLLERS[1:], "--disk", "empty")
+        assert "probation of at least 10 minutes" in restore.communicate(timeout=90)[0]
+    wait_for_fence_alert(cluster, "blocknat border confirm-down --unlisted")
+    assert wait_until(lambda: get_status(cluster).get("blocks"))["leased"] == 0
+
+    cluster.run_cli("border", "confirm-down", "--unlisted")
+
+    server = TcpServer(cluster)
+    wait_until(lambda: get_status(cluster).get("blocks", {}).get("leased"), 120, "a lease")
+    wait_until(lambda: server.open_pairs("web"), 60, "a TCP connection")
