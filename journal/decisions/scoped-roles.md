@@ -22,6 +22,12 @@ same consent with no new state, and a move ends the flows today anyway.
 **Not limited.** A hypervisor can name any gateway for its VM. The guest's definition on that host is the only
 source of that choice, so a limit needs a per-host list of gateways, which no one has asked for yet.
 
+**A tenant only tightens (N244, N306).** A tenant could set any limit to 0, omit it, or move a VM to its unlimited gateway. Comparing a
+write with the current value needs no state, but a tenant could then never undo its own change, and could tighten a gateway, move a VM there
+and keep it. So a gateway carries the operator's values while they differ from the tenant's, and a move compares those. A drain records who
+started it. Stored gateways cannot tell a default from a choice, so defaults bind too: a longer timeout now needs an operator. A field that
+`tenant_limits.cpp` does not list is the operator's. A leader of 0.2.0 drops the operator's values, which only makes the bounds tighter.
+
 **Suspension.** `suspended` is set by a command and not by the manifest, because the hook's next `apply` would
 clear it. The hook also deletes a VM whose guest stops, so a reboot would have lifted it. Rejecting that deletion
 would fail the hook forever; the planner keeps the VM instead.

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "state/resources/defaults.h"
 #include "state/resources/table_overlay.h"
+#include "state/resources/tenant_limits.h"
 #include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
@@ -79,18 +80,6 @@ PlanStatus check_suspensions(const ResourceSet& resources, const proto::Vm& vm) 
   return {};
 }
 
-/// Returns whether `destination` has all that an operator has imposed on the VMs of `source`.
-bool has_restrictions_of(const proto::Gateway& destination, const proto::Gateway& source) {
-  const auto has_rule = [&](const proto::DestinationRule& rule) {
-    return std::any_of(destination.denied_destinations().begin(),
-                       destination.denied_destinations().end(),
-                       [&](const auto& other) { return MessageDifferencer::Equals(rule, other); });
-  };
-  return (destination.flow_log() || !source.flow_log()) &&
-         std::all_of(source.denied_destinations().begin(), source.denied_destinations().end(),
-                     has_rule);
-}
-
 PlanStatus check_vm_host(const ResourceSet& resources, const std::string& vm_name,
                          const std::string& host) {
   const proto::Vm* current = resources.get_vms().find_by_name(vm_name);
@@ -153,10 +142,7 @@ class TenantRequestChecker {
       BLOCKNAT_RETURN_IF_ERROR(check_vm(vm));
     }
     for (const proto::AddressDrain& drain : request.address_drains()) {
-      if (!owns_resource(resources_.find_address_gateway(drain.address()))) {
-        return reject_request(ApplyError::FORBIDDEN,
-                              describe_foreign(to_string(Ipv4Address(drain.address()))));
-      }
+      BLOCKNAT_RETURN_IF_ERROR(check_drain(drain));
     }
     return {};
   }
@@ -176,17 +162,20 @@ class TenantRequestChecker {
       return reject_resource(ApplyError::FORBIDDEN, gateway, describe_foreign("it"));
     }
     for (const std::uint32_t address : gateway.addresses()) {
-      if (!owns_resource(resources_.find_address_gateway(address))) {
+      const proto::Gateway* owner = resources_.find_address_gateway(address);
+      if (!owns_resource(owner)) {
         return reject_resource(ApplyError::FORBIDDEN, gateway,
                                describe_foreign("addresses: " + to_string(Ipv4Address(address))));
       }
+      if (owner != current && find_operator_drain(*owner, address) != nullptr) {
+        return reject_resource(
+            ApplyError::FORBIDDEN, gateway,
+            fmt::format("addresses: an operator is draining {}, so it cannot move",
+                        to_string(Ipv4Address(address))));
+      }
     }
-    const auto& rules = gateway.denied_destinations();
-    if (gateway.flow_log() != current->flow_log() ||
-        !std::equal(rules.begin(), rules.end(), current->denied_destinations().begin(),
-                    current->denied_destinations().end(), MessageDifferencer::Equals)) {
-      return reject_resource(ApplyError::FORBIDDEN, gateway,
-                             "a tenant may not change flow_log or denied_destinations");
+    if (const Status status = check_tenant_gateway(gateway, *current); !status) {
+      return reject_resource(ApplyError::FORBIDDEN, gateway, status.error().message);
     }
     // The next tenant of an address would get the replies that are still inside the NAT.
     if (gateway.reuse_delay_ms() * 1ms <= kMaxTransitTime &&
@@ -199,6 +188,23 @@ class TenantRequestChecker {
                       "reuse_delay above {}, and it is {}",
                       format_duration(kMaxTransitTime),
                       format_duration(gateway.reuse_delay_ms() * 1ms)));
+    }
+    return {};
+  }
+
+  PlanStatus check_drain(const proto::AddressDrain& drain) const {
+    const std::string address = to_string(Ipv4Address(drain.address()));
+    const proto::Gateway* gateway = resources_.find_address_gateway(drain.address());
+    if (!owns_resource(gateway)) {
+      return reject_request(ApplyError::FORBIDDEN, describe_foreign(address));
+    }
+    const proto::AddressDrain* current = find_operator_drain(*gateway, drain.address());
+    if (current != nullptr &&
+        (drain.deadline_unix_ms() == 0 || drain.deadline_unix_ms() > current->deadline_unix_ms())) {
+      return reject_request(
+          ApplyError::FORBIDDEN,
+          fmt::format("an operator is draining {}, so a tenant may only set an earlier deadline",
+                      address));
     }
     return {};
   }
@@ -216,12 +222,12 @@ class TenantRequestChecker {
     if (!MessageDifferencer::Equals(extract_placement(vm), extract_placement(*current))) {
       return reject_resource(ApplyError::FORBIDDEN, vm, "a tenant may change only its gateway");
     }
-    if (!has_restrictions_of(*gateway,
-                             *resources_.get_gateways().find_by_uid(current->gateway_uid()))) {
-      return reject_resource(
-          ApplyError::FORBIDDEN, vm,
-          fmt::format("gateway: {:?} lacks the flow_log or a denied_destinations rule of {:?}",
-                      vm.gateway(), current->gateway()));
+    if (const Status status = check_restrictions_kept(
+            *resources_.get_gateways().find_by_uid(current->gateway_uid()), *gateway);
+        !status) {
+      return reject_resource(ApplyError::FORBIDDEN, vm,
+                             fmt::format("gateway: {:?} is less restricted than {:?}: {}",
+                                         vm.gateway(), current->gateway(), status.error().message));
     }
     return check_suspensions(resources_, vm);
   }

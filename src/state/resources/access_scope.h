@@ -23,9 +23,8 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
 /// Rejects a request that changes more than `request.scope()` allows:
 /// - A host may create, update and delete VMs that are on it both before and after the change. A VM
 ///   therefore moves only if its host deletes it and the other host then creates it.
-/// - A tenant may update its gateways, except for the operator's `flow_log` and
-///   `denied_destinations`, and may move its addresses and VMs between them. A VM moves only to a
-///   gateway that has those restrictions too.
+/// - A tenant may update its gateways, drain its addresses, and move its addresses and VMs between
+///   those gateways, as long as it loosens nothing that an operator has set: see tenant_limits.h.
 /// - Neither may change a suspended VM, or give its address in its gateway to another VM.
 tl::expected<void, proto::ApplyError> check_request_scope(const ResourceSet& resources,
                                                           const proto::ApplyRequest& request);

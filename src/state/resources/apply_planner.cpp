@@ -12,6 +12,7 @@
 #include "state/resources/flow_cuts.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/table_overlay.h"
+#include "state/resources/tenant_limits.h"
 #include "state/resources/underlay.h"
 #include "state/resources/vm_interface.h"
 #include "state/resources/vm_prefixes.h"
@@ -32,11 +33,16 @@ PlanStatus complete_border(proto::Border& border, const proto::Border* current) 
   return {};
 }
 
-PlanStatus complete_gateway(proto::Gateway& gateway, const proto::Gateway* current) {
+PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
+                            const proto::Gateway* current) {
   std::sort(gateway.mutable_addresses()->begin(), gateway.mutable_addresses()->end());
   gateway.clear_draining_addresses();
+  gateway.clear_operator_limits();
   if (current == nullptr) {
     return {};
+  }
+  if (is_tenant_request) {
+    keep_operator_limits(*current, gateway);
   }
   if (gateway.tenant() != current->tenant()) {
     return reject_resource(ApplyError::CONFLICT, gateway,
@@ -69,7 +75,8 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(stage_settings());
     BLOCKNAT_RETURN_IF_ERROR(stage_nodes());
     BLOCKNAT_RETURN_IF_ERROR(
-        gateways_.stage_declared(request_.gateways(), last_uids_.gateway, complete_gateway));
+        gateways_.stage_declared(request_.gateways(), last_uids_.gateway,
+                                 std::bind_front(complete_gateway, request_.scope().has_tenant())));
     BLOCKNAT_RETURN_IF_ERROR(gateways_.stage_deletions(request_));
     BLOCKNAT_RETURN_IF_ERROR(vms_.stage_declared(request_.vms(), last_uids_.vm,
                                                  std::bind_front(&Planner::complete_vm, this)));
@@ -253,6 +260,8 @@ class Planner {
                                           to_string(Ipv4Address(drain.address()))));
       }
       std::map<std::uint32_t, proto::AddressDrain> drains{{drain.address(), drain}};
+      drains[drain.address()].set_is_started_by_tenant(
+          request_.scope().has_tenant() && find_operator_drain(*owner, drain.address()) == nullptr);
       for (const auto& existing : owner->draining_addresses()) {
         drains.emplace(existing.address(), existing);
       }

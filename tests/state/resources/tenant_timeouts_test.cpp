@@ -34,6 +34,8 @@ class TenantTimeoutsTest : public testing::Test {
 };
 
 TEST_F(TenantTimeoutsTest, ReuseDelayMustExceedTheDelaysInsideTheNat) {
+  ASSERT_EQ(update_gateway("reuse_delay: 0s", /*is_tenant=*/false), "");
+  ASSERT_EQ(update_gateway("reuse_delay: 60s"), "");
   EXPECT_THAT(update_gateway("reuse_delay: 0s"), testing::HasSubstr("reuse_delay"));
   EXPECT_THAT(update_gateway("reuse_delay: 4s"), testing::HasSubstr("reuse_delay"));
   EXPECT_EQ(update_gateway("reuse_delay: 5s, udp_timeout: 100ms, icmp_timeout: 100ms"), "");

@@ -1,0 +1,152 @@
+#include "state/resources/tenant_limits.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace blocknat {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+using proto::Gateway;
+
+/// What the operator's value of a field is to the tenant.
+enum class Bound {
+  /// 0 is no limit.
+  MaxCount,
+  /// 0 is the lowest value.
+  MaxReservation,
+  MaxDuration,
+  MinDuration
+};
+
+struct Limit {
+  std::string_view key;
+  Bound bound;
+  std::uint32_t (Gateway::*get_value)() const;
+  void (Gateway::*set_value)(std::uint32_t);
+};
+
+constexpr Limit kLimits[] = {
+    {"max_ports_per_vm", Bound::MaxCount, &Gateway::max_ports_per_vm,
+     &Gateway::set_max_ports_per_vm},
+    {"max_flows_per_vm", Bound::MaxCount, &Gateway::max_flows_per_vm,
+     &Gateway::set_max_flows_per_vm},
+    {"max_connection_rate_per_vm", Bound::MaxCount, &Gateway::max_connection_rate_per_vm,
+     &Gateway::set_max_connection_rate_per_vm},
+    {"min_ports_per_vm", Bound::MaxReservation, &Gateway::min_ports_per_vm,
+     &Gateway::set_min_ports_per_vm},
+    {"reuse_delay", Bound::MinDuration, &Gateway::reuse_delay_ms, &Gateway::set_reuse_delay_ms},
+    {"tcp_established_timeout", Bound::MaxDuration, &Gateway::tcp_established_timeout_ms,
+     &Gateway::set_tcp_established_timeout_ms},
+    {"tcp_transitory_timeout", Bound::MaxDuration, &Gateway::tcp_transitory_timeout_ms,
+     &Gateway::set_tcp_transitory_timeout_ms},
+    {"udp_timeout", Bound::MaxDuration, &Gateway::udp_timeout_ms, &Gateway::set_udp_timeout_ms},
+    {"icmp_timeout", Bound::MaxDuration, &Gateway::icmp_timeout_ms, &Gateway::set_icmp_timeout_ms},
+};
+
+const Gateway& get_operator_limits(const Gateway& gateway) {
+  return gateway.has_operator_limits() ? gateway.operator_limits() : gateway;
+}
+
+void copy_limits(const Gateway& source, Gateway& destination) {
+  for (const Limit& limit : kLimits) {
+    (destination.*limit.set_value)((source.*limit.get_value)());
+  }
+}
+
+bool is_within_bound(Bound bound, std::uint32_t value, std::uint32_t operator_value) {
+  if (bound == Bound::MaxCount) {
+    return operator_value == 0 || (value != 0 && value <= operator_value);
+  }
+  return bound == Bound::MinDuration ? value >= operator_value : value <= operator_value;
+}
+
+std::string format_value(Bound bound, std::uint32_t value) {
+  if (bound == Bound::MaxDuration || bound == Bound::MinDuration) {
+    return format_duration(value * 1ms);
+  }
+  return bound == Bound::MaxCount && value == 0 ? "0 (no limit)" : std::to_string(value);
+}
+
+Status check_limits(const Gateway& values, const Gateway& operator_values) {
+  for (const Limit& limit : kLimits) {
+    const std::uint32_t value = (values.*limit.get_value)();
+    const std::uint32_t operator_value = (operator_values.*limit.get_value)();
+    if (!is_within_bound(limit.bound, value, operator_value)) {
+      return make_error("{}: {} is {} the operator's {}", limit.key,
+                        format_value(limit.bound, value),
+                        limit.bound == Bound::MinDuration ? "below" : "above",
+                        format_value(limit.bound, operator_value));
+    }
+  }
+  return {};
+}
+
+/// Returns the fields of `gateway` that only an operator may change.
+Gateway extract_reserved_fields(Gateway gateway) {
+  copy_limits(Gateway(), gateway);
+  gateway.clear_addresses();
+  // The planner owns these, or rejects their change for every role.
+  gateway.clear_uid();
+  gateway.clear_generation();
+  gateway.clear_tenant();
+  gateway.clear_block_size();
+  gateway.clear_draining_addresses();
+  gateway.clear_operator_limits();
+  return gateway;
+}
+
+}  // namespace
+
+Status check_tenant_gateway(const Gateway& declared, const Gateway& current) {
+  if (!MessageDifferencer::Equals(extract_reserved_fields(declared),
+                                  extract_reserved_fields(current))) {
+    return make_error(
+        "a tenant may change only addresses, limits and timeouts, and must repeat the other keys, "
+        "such as flow_log and denied_destinations");
+  }
+  return check_limits(declared, get_operator_limits(current));
+}
+
+Status check_restrictions_kept(const Gateway& source, const Gateway& destination) {
+  const auto has_rule = [&](const proto::DestinationRule& rule) {
+    return std::any_of(destination.denied_destinations().begin(),
+                       destination.denied_destinations().end(),
+                       [&](const auto& other) { return MessageDifferencer::Equals(rule, other); });
+  };
+  if (source.flow_log() && !destination.flow_log()) {
+    return make_error("flow_log is off");
+  }
+  if (!std::all_of(source.denied_destinations().begin(), source.denied_destinations().end(),
+                   has_rule)) {
+    return make_error("denied_destinations lacks a rule");
+  }
+  // The tenant could return the destination to its operator's values afterwards.
+  Gateway limits = get_operator_limits(destination);
+  limits.clear_min_ports_per_vm();  // It restricts the gateway's reservations, and no VM.
+  return check_limits(limits, get_operator_limits(source));
+}
+
+const proto::AddressDrain* find_operator_drain(const Gateway& gateway, std::uint32_t address) {
+  for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
+    if (drain.address() == address && !drain.is_started_by_tenant()) {
+      return &drain;
+    }
+  }
+  return nullptr;
+}
+
+void keep_operator_limits(const Gateway& current, Gateway& gateway) {
+  Gateway operator_limits;
+  Gateway tenant_limits;
+  copy_limits(get_operator_limits(current), operator_limits);
+  copy_limits(gateway, tenant_limits);
+  if (!MessageDifferencer::Equals(operator_limits, tenant_limits)) {
+    *gateway.mutable_operator_limits() = std::move(operator_limits);
+  }
+}
+
+}  // namespace blocknat
