@@ -484,6 +484,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/LookupResult'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/usage:
+    get:
+      operationId: listUsage
+      summary: List each gateway's traffic by hour, for the last 90 days
+      description: A `tenant` gets only its own. A page ends with a whole hour, and may be empty.
+      parameters:
+        - name: tenant
+          in: query
+          description: Only this tenant's gateways.
+          schema: {type: string}
+        - name: from
+          in: query
+          description: Rounded down to an hour. The default is 24 hours before `to`.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+        - name: to
+          in: query
+          description: Excluded, and rounded up to an hour. The default is now.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+        - name: limit
+          in: query
+          description: The page ends with the hour in which it reaches about this many rows.
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}
+        - $ref: '#/components/parameters/page_token'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/UsageList'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/changes:
     get:
       operationId: listChanges
@@ -1401,6 +1429,34 @@ components:
         candidates_since:
           type: [string, 'null']
           description: If set, VMs that left before this time are not listed.
+    UsageList:
+      type: object
+      additionalProperties: false
+      required: [from, to, complete, warnings, usage]
+      properties:
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        complete: {type: boolean, description: 'Of this page. If false, `warnings` has the reasons.'}
+        warnings: {type: array, items: {type: string}}
+        next_page_token: {type: string}
+        usage:
+          type: array
+          description: By hour, tenant and gateway. A complete hour without traffic has no row.
+          items:
+            type: object
+            additionalProperties: false
+            required: [hour, tenant, gateway, created_flows, outbound_bytes, inbound_bytes, outbound_packets,
+                       inbound_packets, complete]
+            properties:
+              hour: {type: string, format: date-time, description: The start of the hour.}
+              tenant: {type: string}
+              gateway: {type: string}
+              created_flows: {type: integer}
+              outbound_bytes: {type: integer}
+              inbound_bytes: {type: integer}
+              outbound_packets: {type: integer}
+              inbound_packets: {type: integer}
+              complete: {type: boolean, description: 'If false, traffic may be missing or in another hour.'}
     LookupResult:
       type: object
       required: [endpoint, at, leases, complete, gaps]

@@ -145,6 +145,12 @@ proto::HandoverProcess AgentDaemon::export_state() {
   return state;
 }
 
+void AgentDaemon::stop_recording() {
+  for (const auto& recorder : usage_recorders_) {
+    recorder->stop_recording(fast_path_ && configuration_.fast_path_mode != fastpath::Mode::Off);
+  }
+}
+
 Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) {
   // On real networks each datagram is one standard Geneve frame, which a tc program can forward.
   const DatagramSocketOptions tunnel_options{
@@ -182,7 +188,7 @@ Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
                     configuration_.memory,
                     has_inherited_memory ? inherited_state->private_memory_descriptor() : -1));
     memory_ = std::move(memory);
-    declaration_file_.emplace(loop_, configuration_.data_directory,
+    declaration_file_.emplace(loop_, configuration_.data_directory, "declaration",
                               configuration_.credentials.front().get_identity().name);
   }
   if (has_inherited_memory &&
@@ -228,6 +234,10 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
   AgentEnvironment& environment = *this;
   core_.emplace(std::move(hosts), environment, *tunnel_sender_, link_socket_.get(),
                 get_monotonic_time());
+  for (const auto& host : core_->get_hosts()) {
+    usage_recorders_.push_back(std::make_unique<UsageRecorder>(
+        loop_, *host, memory_ ? &memory_->get_regions() : nullptr, configuration_.data_directory));
+  }
   if (inherited_state != nullptr) {
     devices_.import_devices(*inherited_state);
     saved_state.handover = inherited_state->core();
@@ -242,8 +252,8 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
     memory_->record_resume_end();
   }
   if (declaration_file_ && !core_->get_hosts().front()->is_registered()) {
-    if (const std::optional<proto::HostConfig> config = declaration_file_->load_declaration()) {
-      core_->apply_stored_declaration(0, *config, get_monotonic_time());
+    if (proto::HostConfig config; declaration_file_->load_message(config)) {
+      core_->apply_stored_declaration(0, config, get_monotonic_time());
     }
   }
   devices_.finish_import();
@@ -279,7 +289,11 @@ void AgentDaemon::start_session(HostIndex host_index) {
   };
   handlers.on_message = [this, host_index](Session& session, std::string_view message) {
     proto::AgentUpdate update;
-    if (update.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+    if (!update.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+      session.close("malformed AgentUpdate");
+    } else if (!update.usage().empty()) {
+      usage_recorders_[host_index]->handle_receipt(update.usage());
+    } else {
       // The update may remove the VMs of queued flow events.
       if (fast_path_driver_ && update.has_config()) {
         fast_path_driver_->read_events();
@@ -288,8 +302,6 @@ void AgentDaemon::start_session(HostIndex host_index) {
       if (update.status() == proto::AgentUpdate::OK && !update.leader_unreachable()) {
         devices_.confirm_declarations();
       }
-    } else {
-      session.close("malformed AgentUpdate");
     }
   };
   handlers.on_close = [this, host_index](Session& session, std::string_view reason) {
@@ -311,7 +323,10 @@ void AgentDaemon::watch_sockets() {
 
 void AgentDaemon::send_report(HostIndex host_index, const proto::AgentReport& report) {
   if (Session* session = sessions_[host_index]->get_session()) {
-    session->send(report.SerializeAsString());
+    // The concatenation of encoded messages is the encoding of their merge.
+    proto::AgentReport usage_report;
+    usage_report.set_usage(usage_recorders_[host_index]->take_report());
+    session->send(report.SerializeAsString() + usage_report.SerializeAsString());
   }
 }
 
@@ -333,9 +348,10 @@ void AgentDaemon::save_checkpoint(HostIndex /*host_index*/, const proto::Handove
   }
 }
 
-void AgentDaemon::save_declaration(HostIndex /*host_index*/, const proto::HostConfig& config) {
+void AgentDaemon::save_declaration(HostIndex host_index, const proto::HostConfig& config) {
+  usage_recorders_[host_index]->handle_config_change();
   if (declaration_file_) {
-    declaration_file_->save_declaration(config);
+    declaration_file_->save_message(config);
   }
 }
 

@@ -5,12 +5,13 @@
 #include <vector>
 
 #include "agent/agent_core.h"
-#include "agent_runtime/declaration_file.h"
 #include "agent_runtime/fast_path_driver.h"
 #include "agent_runtime/flow_log.h"
+#include "agent_runtime/host_file.h"
 #include "agent_runtime/host_lock.h"
 #include "agent_runtime/socket_reader.h"
 #include "agent_runtime/tunnel_sender.h"
+#include "agent_runtime/usage_recorder.h"
 #include "apps/agent/configuration.h"
 #include "attachment/device_manager.h"
 #include "io/clock.h"
@@ -39,6 +40,8 @@ class AgentDaemon final : private AgentEnvironment {
   /// Sends or refuses the packets that wait for a port, and returns the descriptors for a
   /// successor. The daemon may continue only if none uses them.
   proto::HandoverProcess export_state();
+  /// Saves the last usage before the process exits.
+  void stop_recording();
   /// See FastPathDriver::get_load_status.
   std::optional<Status> get_fast_path_status() const {
     return fast_path_driver_ ? fast_path_driver_->get_load_status() : Status();
@@ -122,12 +125,16 @@ class AgentDaemon final : private AgentEnvironment {
   std::unique_ptr<DatagramSocket> link_socket_;
   /// These two are empty in a process with several hosts, whose flows end with it.
   std::unique_ptr<AgentMemory> memory_;
-  std::optional<DeclarationFile> declaration_file_;
+  /// Lets an agent that starts without a controller attach its VMs and refuse their connections
+  /// (P5). It holds no lease, so an old copy is harmless.
+  std::optional<HostFile> declaration_file_;
   std::optional<fastpath::AgentFastPath> fast_path_;
   attachment::DeviceManager devices_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
   Timer core_timer_;
+  /// By host index.
+  std::vector<std::unique_ptr<UsageRecorder>> usage_recorders_;
   std::optional<FastPathDriver> fast_path_driver_;
   std::optional<SocketReader> socket_reader_;
   std::vector<std::unique_ptr<SessionClient>> sessions_;

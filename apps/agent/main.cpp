@@ -80,6 +80,7 @@ Status run_agent(const AgentOptions& options, CommandLine command_line) {
   // With --fast-path on, programs that fail to load end the process.
   const ServiceNotifier notifier(loop, [&] { return daemon->get_fast_path_status().has_value(); });
   loop.run();
+  daemon->stop_recording();
   return daemon->get_fast_path_status().value_or(Status());
 }
 

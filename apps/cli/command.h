@@ -15,7 +15,7 @@ struct GlobalOptions {
   std::string context_file;
   std::vector<std::string> servers;
   std::string credentials_directory;
-  /// "table", "json" or "yaml".
+  /// "table", "json", "yaml", or for `usage` also "csv".
   std::string output_format = "table";
 
   bool is_table_output() const { return output_format == "table"; }
@@ -55,6 +55,7 @@ void add_maintenance_commands(CLI::App& app, const GlobalOptions& options);
 void add_attach_command(CLI::App& app, const GlobalOptions& options);
 void add_reload_command(CLI::App& app, const GlobalOptions& options);
 void add_troubleshooting_commands(CLI::App& app, const GlobalOptions& options);
+void add_usage_command(CLI::App& app, const GlobalOptions& options);
 void add_install_commands(CLI::App& app, const GlobalOptions& options);
 void add_credential_commands(CLI::App& app, const GlobalOptions& options);
 void add_authority_command(CLI::App& app, const GlobalOptions& options);

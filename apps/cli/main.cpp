@@ -20,8 +20,13 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--credentials", options.credentials_directory,
                  "Directory with ca.crt, node.crt and node.key")
       ->type_name("DIRECTORY");
-  app.add_option("-o,--output", options.output_format, "Output format")
-      ->transform(CLI::IsMember({"table", "json", "yaml"}, CLI::ignore_case));
+  app.add_option("-o,--output", options.output_format, "Output format; csv only for usage")
+      ->transform(CLI::IsMember({"table", "json", "yaml", "csv"}, CLI::ignore_case))
+      ->each([&app](const std::string& format) {
+        if (format == "csv" && !app.got_subcommand("usage")) {
+          throw CLI::ValidationError("csv is a format of `blocknat usage` only");
+        }
+      });
 }
 
 int run_command_line(int argument_count, char** arguments) {
@@ -38,6 +43,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_attach_command(app, options);
   add_reload_command(app, options);
   add_troubleshooting_commands(app, options);
+  add_usage_command(app, options);
   add_install_commands(app, options);
   add_credential_commands(app, options);
   add_authority_command(app, options);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/serialize.hpp>
 #include <deque>
 #include <future>
 #include <optional>
@@ -65,17 +66,37 @@ Status print_list_table(api::ApiClient& client, const ListRequest& request,
 
 Status print_list_document(api::ApiClient& client, const ListRequest& request,
                            std::string_view output_format) {
-  const bool is_json = output_format == "json";
   const auto format_page = [&](const json::value& items) {
-    return is_json ? config::format_json_items(items.as_array(), 4) : config::format_yaml(items, 2);
+    return format_list_items(items.as_array(), output_format);
   };
   BLOCKNAT_ASSIGN_OR_RETURN(parts, format_pages<std::string>(client, request, format_page));
+  print_list_parts({}, request.collection, parts, output_format);
+  return {};
+}
+
+std::string format_list_items(const json::array& items, std::string_view output_format) {
+  return output_format == "json" ? config::format_json_items(items, 4)
+                                 : config::format_yaml(items, 2);
+}
+
+void print_list_parts(json::object fields, std::string_view collection,
+                      std::span<const std::string> parts, std::string_view output_format) {
   if (parts.empty()) {
-    print_document(json::object{{request.collection, json::array()}}, output_format);
-    return {};
+    fields[collection] = json::array();
+    print_document(fields, output_format);
+    return;
   }
-  write_output(is_json ? fmt::format("{{\n  \"{}\": [\n", request.collection)
-                       : request.collection + ":\n  ");
+  const bool is_json = output_format == "json";
+  if (is_json) {
+    write_output("{\n");
+    for (const auto& [key, value] : fields) {
+      write_output(fmt::format("  {}: {},\n", json::serialize(key), json::serialize(value)));
+    }
+  } else if (!fields.empty()) {
+    print_document(fields, output_format);
+  }
+  write_output(is_json ? fmt::format("  \"{}\": [\n", collection)
+                       : fmt::format("{}:\n  ", collection));
   for (const std::string& part : parts) {
     if (&part != &parts.front()) {
       write_output(is_json ? ",\n" : "\n  ");
@@ -83,7 +104,6 @@ Status print_list_document(api::ApiClient& client, const ListRequest& request,
     write_output(part);
   }
   write_output(is_json ? "\n  ]\n}\n" : "\n");
-  return {};
 }
 
 }  // namespace blocknat::cli

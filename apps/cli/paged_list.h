@@ -22,4 +22,11 @@ Status print_list_table(api::ApiClient& client, const ListRequest& request,
 Status print_list_document(api::ApiClient& client, const ListRequest& request,
                            std::string_view output_format);
 
+/// Formats some items of a list for print_list_parts, as JSON or YAML. `items` is not empty.
+std::string format_list_items(const boost::json::array& items, std::string_view output_format);
+
+/// Prints a document with `fields`, and then the list `collection` with the items of `parts`.
+void print_list_parts(boost::json::object fields, std::string_view collection,
+                      std::span<const std::string> parts, std::string_view output_format);
+
 }  // namespace blocknat::cli

@@ -76,10 +76,7 @@ class AgentServer::Shard {
     }
     loop_.post([this, messages = std::exchange(outbox_, {})] {
       for (const auto& [id, bytes] : messages) {
-        Session* session = listener_->find_session(id);
-        if (session != nullptr && session->get_queued_bytes() <= kMaxQueuedBytes) {
-          session->send(bytes);
-        }
+        send_message(id, bytes);
       }
     });
     if (std::exchange(has_awaited_update_, false)) {
@@ -90,6 +87,28 @@ class AgentServer::Shard {
  private:
   SessionId get_session_id(const Session& session) const {
     return session.get_id() | index_ << kShardIndexShift;
+  }
+
+  void send_message(std::uint64_t session_id, std::string_view bytes) {
+    Session* session = listener_->find_session(session_id);
+    if (session != nullptr && session->get_queued_bytes() <= kMaxQueuedBytes) {
+      session->send(bytes);
+    }
+  }
+
+  void submit_usage_request(const Session& session, std::string request) {
+    const auto respond = [this, session_id = session.get_id(),
+                          role = session.get_peer().role](std::string response) {
+      if (role == Role::Agent) {
+        proto::AgentUpdate update;
+        update.set_usage(std::move(response));
+        response = update.SerializeAsString();
+      }
+      if (!response.empty()) {
+        loop_.post(std::bind_front(&Shard::send_message, this, session_id, std::move(response)));
+      }
+    };
+    server_.usage_service_.submit_request(session.get_peer(), std::move(request), respond);
   }
 
   /// Lets messages accumulate, which pays only with many sessions.
@@ -114,9 +133,14 @@ class AgentServer::Shard {
   void handle_message(Session& session, std::string_view bytes) {
     const PeerIdentity& peer = session.get_peer();
     AgentEvent event{.session_id = get_session_id(session), .host_name = peer.name};
-    if (peer.role == Role::Agent &&
-        event.report.emplace().ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-      const proto::AgentReport& report = *event.report;
+    if (peer.role == Role::Controller) {
+      submit_usage_request(session, std::string(bytes));
+    } else if (peer.role == Role::Agent && event.report.emplace().ParseFromArray(
+                                               bytes.data(), static_cast<int>(bytes.size()))) {
+      proto::AgentReport& report = *event.report;
+      if (!report.usage().empty()) {
+        submit_usage_request(session, std::exchange(*report.mutable_usage(), {}));
+      }
       const bool acknowledges_config =
           std::exchange(config_digests_[session.get_id()], report.config_digest()) !=
           report.config_digest();
@@ -148,17 +172,20 @@ class AgentServer::Shard {
   std::jthread thread_;
 };
 
-AgentServer::AgentServer(EventLoop& loop, std::function<void(const AgentEvent&)> handle_event)
+AgentServer::AgentServer(EventLoop& loop, usage::UsageService& usage_service,
+                         std::function<void(const AgentEvent&)> handle_event)
     : loop_(loop),
+      usage_service_(usage_service),
       handle_event_(std::move(handle_event)),
       delivery_timer_(loop, [this] { deliver_events(); }) {}
 
 AgentServer::~AgentServer() = default;
 
 Result<std::unique_ptr<AgentServer>> AgentServer::listen(
-    EventLoop& loop, const TlsContext& tls, Endpoint endpoint,
+    EventLoop& loop, const TlsContext& tls, Endpoint endpoint, usage::UsageService& usage_service,
     std::function<void(const AgentEvent&)> handle_event) {
-  std::unique_ptr<AgentServer> server(new AgentServer(loop, std::move(handle_event)));
+  std::unique_ptr<AgentServer> server(
+      new AgentServer(loop, usage_service, std::move(handle_event)));
   for (std::size_t index = 0; index < kShardCount; ++index) {
     server->shards_.push_back(std::make_unique<Shard>(*server, index));
     BLOCKNAT_RETURN_IF_ERROR(server->shards_.back()->start(tls, endpoint));

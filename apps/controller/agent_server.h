@@ -10,6 +10,7 @@
 
 #include "controller/interface/controller_output.h"
 #include "io/session/session.h"
+#include "usage/usage_service.h"
 
 namespace blocknat::controller {
 
@@ -27,9 +28,11 @@ struct AgentEvent {
 /// the backlog is at most one event per session, however overloaded the controller is.
 class AgentServer {
  public:
-  /// `handle_event` runs on `loop`, for a bounded number of events per iteration.
+  /// `handle_event` runs on `loop`, for a bounded number of events per iteration. The agents' usage
+  /// reports and the peers' pulls go straight to `usage_service`, whose thread must stop before
+  /// this server is destroyed.
   static Result<std::unique_ptr<AgentServer>> listen(
-      EventLoop& loop, const TlsContext& tls, Endpoint endpoint,
+      EventLoop& loop, const TlsContext& tls, Endpoint endpoint, usage::UsageService& usage_service,
       std::function<void(const AgentEvent&)> handle_event);
   ~AgentServer();
 
@@ -40,13 +43,15 @@ class AgentServer {
  private:
   class Shard;
 
-  AgentServer(EventLoop& loop, std::function<void(const AgentEvent&)> handle_event);
+  AgentServer(EventLoop& loop, usage::UsageService& usage_service,
+              std::function<void(const AgentEvent&)> handle_event);
 
   /// Called on the shards' threads.
   void push_event(AgentEvent event);
   void deliver_events();
 
   EventLoop& loop_;
+  usage::UsageService& usage_service_;
   std::function<void(const AgentEvent&)> handle_event_;
   Timer delivery_timer_;
 

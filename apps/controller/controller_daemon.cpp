@@ -53,6 +53,9 @@ Result<std::unique_ptr<ControllerDaemon>> ControllerDaemon::start(
   daemon->address_ = member->second;
   BLOCKNAT_RETURN_IF_ERROR(daemon->start_sessions(loop, tls, options.store.controllers));
   BLOCKNAT_RETURN_IF_ERROR(daemon->start_core(loop, identity.name, options));
+  // The store has locked the data directory.
+  daemon->usage_service_.start_thread(
+      tls, {options.daemon.data_directory / "usage", options.store.controllers});
   return daemon;
 }
 
@@ -94,7 +97,7 @@ Status ControllerDaemon::start_sessions(EventLoop& loop, const TlsContext& tls,
   listener_ = std::move(listener);
   BLOCKNAT_ASSIGN_OR_RETURN(
       agent_server,
-      AgentServer::listen(loop, tls, {address_, kControlPort},
+      AgentServer::listen(loop, tls, {address_, kControlPort}, usage_service_,
                           std::bind_front(&ControllerDaemon::handle_agent_event, this)));
   agent_server_ = std::move(agent_server);
   // Of two controllers, the one with the lower name connects.

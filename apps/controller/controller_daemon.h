@@ -19,10 +19,12 @@ class ControllerDaemon : private ControllerOutput, private store::LogStoreObserv
  public:
   static Result<std::unique_ptr<ControllerDaemon>> start(EventLoop& loop, const TlsContext& tls,
                                                          const ControllerDaemonOptions& options);
+  ~ControllerDaemon() override { usage_service_.stop_thread(); }
 
   ControllerCore& get_core() { return *core_; }
   store::StoreService& get_store() { return *store_; }
   const api::MajorityClock& get_clock() const { return clock_; }
+  usage::UsageService& get_usage_service() { return usage_service_; }
   Ipv4Address get_address() const { return address_; }
 
  private:
@@ -62,6 +64,7 @@ class ControllerDaemon : private ControllerOutput, private store::LogStoreObserv
   api::MajorityClock clock_;
   std::unique_ptr<store::StoreService> store_;
   std::unique_ptr<ControllerCore> core_;
+  usage::UsageService usage_service_;
   std::unique_ptr<AgentServer> agent_server_;
   /// For borders and peers.
   std::unique_ptr<SessionListener> listener_;

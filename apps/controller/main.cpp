@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "api/server/usage_api.h"
 #include "apps/controller/administration.h"
 #include "apps/controller/controller_daemon.h"
 #include "apps/controller/monitoring.h"
@@ -34,6 +35,9 @@ Status run_controller(const ControllerDaemonOptions& options) {
       api::ApiServer::create(
           loop, tls, {daemon->get_address(), kApiPort}, history_options, daemon->get_core(),
           std::bind_front(&api::MajorityClock::get_wall_time, &daemon->get_clock())));
+  api::UsageApi usage_api(
+      loop, api_server->get_router(), daemon->get_core(), daemon->get_usage_service(),
+      std::bind_front(&api::MajorityClock::get_wall_time, &daemon->get_clock()));
   const auto administration =
       start_administration(loop, tls, options, *daemon, api_server->get_router());
   BLOCKNAT_RETURN_IF_ERROR(administration);
@@ -44,6 +48,7 @@ Status run_controller(const ControllerDaemonOptions& options) {
   handlers.collect_metrics = [&, collect_daemon_metrics =
                                      handlers.collect_metrics](MetricsWriter& writer) {
     collect_daemon_metrics(writer);
+    usage_api.collect_metrics(writer);
     administration->identity_service->collect_metrics(writer);
     administration->client_inventory->collect_metrics(writer);
   };

@@ -132,6 +132,12 @@ groups:
         annotations:
           summary: Controller {{ $labels.instance }} could not write its lease history.
 
+      - alert: BlocknatUsageStoreFailing
+        expr: increase(blocknat_usage_store_failures_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Controller {{ $labels.instance }} cannot use its usage records.
+
   - name: blocknat-nodes
     rules:
       - alert: BlocknatNodeDown

@@ -43,6 +43,8 @@ class AgentMemory {
   /// Call it once. The store lives as long as this object.
   Result<nat::TableStore*> open_table_store();
 
+  /// For further state that lasts as long as the tables: erase removes every region.
+  RegionStore& get_regions() { return *regions_; }
   /// Both are null without BPF maps.
   const fastpath::PinDirectory* get_pins() const { return pins_ ? &*pins_ : nullptr; }
   fastpath::KernelTableStore* get_kernel_store() const { return kernel_store_; }

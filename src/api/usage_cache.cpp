@@ -180,12 +180,6 @@ void UsageCache::count_final_usage(HostId host_id, const std::string& previous,
 
 void UsageCache::add_to_totals(CountedVm& vm, const proto::VmUsage& current) {
   const bool has_baseline = std::exchange(vm.has_baseline, true);
-  TrafficTotals& traffic = traffic_by_gateway_[vm.gateway_uid];
-  for (std::size_t index = 0; index < traffic.size(); ++index) {
-    const std::uint64_t increase =
-        take_increase(vm.traffic[index], (current.*kTrafficCounters[index].get_value)());
-    traffic[index] += has_baseline ? increase : 0;
-  }
   RefusalTotals previous_refusals = std::exchange(vm.refusals, {});
   for (const auto& [reason, count] : current.refusals()) {
     RefusalTotals& totals = refusals_by_gateway_[vm.gateway_uid];
@@ -209,11 +203,9 @@ void UsageCache::erase_deleted_resources() {
       entry = absent_count > kMaxAbsentCount ? host.counted_vms.erase(entry) : std::next(entry);
     }
   }
-  const auto is_deleted_gateway = [&](const auto& entry) {
+  std::erase_if(refusals_by_gateway_, [&](const auto& entry) {
     return resources.get_gateways().find_by_uid(entry.first) == nullptr;
-  };
-  std::erase_if(refusals_by_gateway_, is_deleted_gateway);
-  std::erase_if(traffic_by_gateway_, is_deleted_gateway);
+  });
 }
 
 }  // namespace blocknat::api

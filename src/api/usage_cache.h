@@ -24,7 +24,7 @@ std::uint64_t rank_refusals(const proto::VmUsage& usage);
 /// Returns the VM's live flows plus held tuples.
 std::uint64_t count_ports(const proto::VmUsage& usage);
 
-/// A counter of VmUsage that is also summed per gateway.
+/// A counter of VmUsage that is also summed per gateway. Their order is that of UsageCounts.
 struct TrafficCounter {
   const char* name;
   const char* description;
@@ -67,11 +67,6 @@ class UsageCache final : public controller::StateObserver {
     return refusals_by_gateway_[gateway_uid];
   }
 
-  /// Returns the traffic in the decoded reports. It does not decrease when a VM is deleted.
-  const TrafficTotals& get_gateway_traffic(std::uint32_t gateway_uid) {
-    return traffic_by_gateway_[gateway_uid];
-  }
-
   void handle_state_reloaded(const ClusterState& /*state*/) override {}
   void handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                              const ClusterState& state) override;
@@ -82,7 +77,6 @@ class UsageCache final : public controller::StateObserver {
     std::uint32_t gateway_uid = 0;
     /// If false, the next counters are the baseline, because they may be arbitrarily old.
     bool has_baseline = false;
-    TrafficTotals traffic{};
     RefusalTotals refusals;
     /// The cleanups since the VM was last declared or reported.
     int absent_count = 0;
@@ -109,7 +103,6 @@ class UsageCache final : public controller::StateObserver {
   controller::ControlPlane& control_plane_;
   std::unordered_map<std::uint32_t, HostEntry> hosts_;
   std::unordered_map<std::uint32_t, RefusalTotals> refusals_by_gateway_;
-  std::unordered_map<std::uint32_t, TrafficTotals> traffic_by_gateway_;
   MonotonicTime cleanup_time_;
   /// Until the first refresh_hosts, nobody reads the totals, and revealed entries may be old ones.
   bool is_counting_ = false;

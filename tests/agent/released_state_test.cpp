@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "agent_runtime/declaration_file.h"
+#include "agent_runtime/host_file.h"
 #include "io/file.h"
 #include "tests/agent/agent_harness.h"
 
@@ -74,11 +74,15 @@ TEST_P(ReleasedStateTest, SuccessorKeepsTheFlow) {
 
 TEST_P(ReleasedStateTest, DeclarationListsTheVmOfItsHostOnly) {
   EventLoop loop;
-  const auto config = DeclarationFile(loop, get_release_directory(), "host-0").load_declaration();
+  proto::HostConfig config;
+  const auto load_declaration = [&](const char* host_name) {
+    return HostFile(loop, get_release_directory(), "declaration", host_name).load_message(config);
+  };
 
-  ASSERT_EQ(config.value().vms_size(), 1);
-  EXPECT_EQ(config.value().vms(0).name(), "vm-0");
-  EXPECT_FALSE(DeclarationFile(loop, get_release_directory(), "host-1").load_declaration());
+  ASSERT_TRUE(load_declaration("host-0"));
+  ASSERT_EQ(config.vms_size(), 1);
+  EXPECT_EQ(config.vms(0).name(), "vm-0");
+  EXPECT_FALSE(load_declaration("host-1"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest, testing::Values("3ece287", "0.2.0"));

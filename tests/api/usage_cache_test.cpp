@@ -28,7 +28,7 @@ class UsageCacheTest : public testing::Test, protected controller::TestRegion {
     return *get_leader().get_state().get_resources().get_vms().find_by_name(name);
   }
 
-  /// Sends a report of host-0 with the outbound bytes of each attachment ID.
+  /// Sends a report of host-0 with the outbound bytes of each attachment ID, and as many refusals.
   void send_report(const std::map<std::uint64_t, std::uint64_t>& byte_counts,
                    bool is_complete = true) {
     proto::HostUsage report;
@@ -37,6 +37,7 @@ class UsageCacheTest : public testing::Test, protected controller::TestRegion {
       proto::VmUsage& usage = *report.add_vms();
       usage.set_vm_id(attachment_id);
       usage.set_outbound_bytes(byte_count);
+      (*usage.mutable_refusals())["pool_exhausted"] = byte_count;
     }
     agents[0].report.set_statistics(report.SerializeAsString());
     run_for(1s);
@@ -57,7 +58,9 @@ class UsageCacheTest : public testing::Test, protected controller::TestRegion {
     ASSERT_TRUE(apply_request(request));
   }
 
-  std::uint64_t get_gateway_bytes() { return cache.get_gateway_traffic(vm.gateway_uid())[1]; }
+  std::uint64_t count_gateway_refusals() {
+    return cache.get_gateway_refusals(vm.gateway_uid()).at("pool_exhausted");
+  }
 
   UsageCache cache{get_leader()};
   MonotonicTime cache_time{1h};
@@ -90,7 +93,7 @@ TEST_F(UsageCacheTest, CountersRestartAfterAReboot) {
   report_bytes({});
   EXPECT_EQ(cache.get_vm_usage(vm, cache_time).outbound_bytes(), 0);
   report_bytes({{vm.attachment_id(), 300}});
-  EXPECT_EQ(get_gateway_bytes(), 300);
+  EXPECT_EQ(count_gateway_refusals(), 300);
 }
 
 TEST_F(UsageCacheTest, CountsTheFinalCountersOfTheLastVmOfAHost) {
@@ -98,7 +101,7 @@ TEST_F(UsageCacheTest, CountsTheFinalCountersOfTheLastVmOfAHost) {
   delete_vm("vm-0");
   report_bytes({{vm.attachment_id(), 350}});
   report_bytes({});
-  EXPECT_EQ(get_gateway_bytes(), 250);
+  EXPECT_EQ(count_gateway_refusals(), 250);
 }
 
 TEST_F(UsageCacheTest, CountsFinalCountersThatAreReplacedBeforeTheNextRefresh) {
@@ -106,7 +109,7 @@ TEST_F(UsageCacheTest, CountsFinalCountersThatAreReplacedBeforeTheNextRefresh) {
   delete_vm("vm-0");
   send_report({{vm.attachment_id(), 350}});
   report_bytes({});
-  EXPECT_EQ(get_gateway_bytes(), 250);
+  EXPECT_EQ(count_gateway_refusals(), 250);
 }
 
 TEST_F(UsageCacheTest, CountsTheLastReportBeforeARebootAndTheTrafficAfterIt) {
@@ -114,7 +117,7 @@ TEST_F(UsageCacheTest, CountsTheLastReportBeforeARebootAndTheTrafficAfterIt) {
   send_report({{vm.attachment_id(), 350}});
   send_report({});
   report_bytes({{vm.attachment_id(), 200}});
-  EXPECT_EQ(get_gateway_bytes(), 450);
+  EXPECT_EQ(count_gateway_refusals(), 450);
 }
 
 TEST_F(UsageCacheTest, CountsAVmThatNoRefreshSawButNoVmOfAnotherHost) {
@@ -127,7 +130,7 @@ TEST_F(UsageCacheTest, CountsAVmThatNoRefreshSawButNoVmOfAnotherHost) {
   const std::uint64_t attachment_id = get_vm("job").attachment_id();
   delete_vm("job");
   report_bytes({{attachment_id, 70}, {get_vm("vm-1").attachment_id(), 1000}});
-  EXPECT_EQ(get_gateway_bytes(), 70);
+  EXPECT_EQ(count_gateway_refusals(), 70);
 }
 
 }  // namespace

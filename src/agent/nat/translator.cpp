@@ -51,7 +51,19 @@ Vm& Translator::insert_vm(VmIndex vm_index, flow::VmState& state) {
   return *(vms_[vm_index] = std::make_unique<Vm>(host_, leases_, vm_index, state));
 }
 
+void Translator::visit_vm_counters(
+    const std::function<void(std::uint64_t state_id, const VmStatus&)>& visit) const {
+  for (const std::unique_ptr<Vm>& vm : vms_) {
+    if (vm != nullptr) {
+      visit(vm->get_tables().get_state().hash_seed, vm->get_status());
+    }
+  }
+}
+
 void Translator::destroy_vm(Vm& vm) {
+  if (vm_destruction_handler_) {
+    vm_destruction_handler_();
+  }
   vm.add_counters(host_.counters);
   host_.counters.live_flow_count = host_.counters.held_tuple_count = 0;
   leases_.remove_owner(vm);

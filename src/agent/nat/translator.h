@@ -155,6 +155,13 @@ class Translator {
   /// Linear in the number of VMs.
   TranslatorCounters get_counters() const;
   std::vector<VmStatus> list_vms() const;
+  /// Also visits the removed VMs that still have a VmState. `state_id` differs for each use of one.
+  void visit_vm_counters(
+      const std::function<void(std::uint64_t state_id, const VmStatus&)>& visit) const;
+  /// `handler` is called before a VmState is freed, and may only read.
+  void set_vm_destruction_handler(std::function<void()> handler) {
+    vm_destruction_handler_ = std::move(handler);
+  }
   /// Includes draining and withdrawn leases that are not released yet.
   std::vector<LeaseConfig> list_leases() const { return leases_.list_leases(); }
   /// Returns the addresses of those leases.
@@ -192,6 +199,7 @@ class Translator {
   /// By VmIndex. Includes removed VMs that still have leases.
   std::vector<std::unique_ptr<Vm>> vms_;
   LeaseTable leases_;
+  std::function<void()> vm_destruction_handler_;
   std::map<VmId, Vm*> vms_by_id_;
   std::map<GatewayId, GatewayConfig> gateways_;
   /// Where handle_timeout continues.

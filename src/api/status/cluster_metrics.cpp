@@ -92,13 +92,6 @@ void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,
   }
   writer.add_gauge("blocknat_gateway_live_flows",
                    "Live flows of the gateway's VMs, as last reported.", live_flow_count, labels);
-  const TrafficTotals& traffic = context.usage_cache.get_gateway_traffic(gateway.uid());
-  for (std::size_t index = 0; index < traffic.size(); ++index) {
-    const TrafficCounter& counter = kTrafficCounters[index];
-    writer.add_counter(fmt::format("blocknat_gateway_{}_total", counter.name),
-                       fmt::format("{} by the gateway's VMs.", counter.description), traffic[index],
-                       labels);
-  }
   const UsageCache::RefusalTotals& refusals =
       context.usage_cache.get_gateway_refusals(gateway.uid());
   // Other reasons concern a host, whose agent exports them. rate() needs the initial zeros.

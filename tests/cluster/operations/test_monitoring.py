@@ -53,6 +53,21 @@ def test_rules_pass_their_unit_tests():
     subprocess.run(["promtool", "test", "rules", "alerts_test.yml"], cwd=PROMETHEUS_DIRECTORY, check=True)
 
 
+def test_billing_query_of_the_manual_counts_new_gateways_and_restarts_once(tmp_path):
+    [query] = re.findall(r"```promql\n(.*?)```", (REPOSITORY_DIRECTORY / "docs/support.md").read_text(), re.DOTALL)
+    series = {("old", "a"): "100x24 _x5 400x5 390 500x12", ("old", "b"): "100x24 200x5 _x19",
+              ("new", "a"): "_x30 70 90x17", ("deleted", "a"): "5x24 8x2 _x22"}
+    test = {"interval": "1h",
+            "input_series": [{"series": f'blocknat_gateway_outbound_bytes_total{{gateway="{gateway}",'
+                                        f'instance="{instance}"}}', "values": values}
+                             for (gateway, instance), values in series.items()],
+            "promql_expr_test": [{"expr": query, "eval_time": "48h", "exp_samples": [
+                {"labels": f'{{gateway="{gateway}"}}', "value": value}
+                for gateway, value in (("old", 400), ("new", 90), ("deleted", 3))]}]}
+    (tmp_path / "test.yml").write_text(yaml.dump({"tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
+
+
 def test_runbook_has_one_entry_per_alert():
     headings = re.findall(r"^### (Blocknat\w+)$", (REPOSITORY_DIRECTORY / "docs/runbook.md").read_text(), re.MULTILINE)
     assert sorted(headings) == sorted(rule["alert"] for rule in RULES if "alert" in rule)

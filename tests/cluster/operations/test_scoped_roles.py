@@ -37,8 +37,9 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     for target in ("vms/vm-3", "vms/vm-3/diagnosis", "flows?vm=vm-3", "flows?gateway=blog", "top?host=host-1",
                    "gateways/blog", "hosts/host-1"):
         session.send_request("GET", f"/v1/{target}", expected_status=404)
+    scoped_reads = SCOPED_READS | ({"/v1/usage"} if role == "tenant" else set())
     for path, operations in SPECIFICATION["paths"].items():
-        if "get" in operations and "{" not in path and path not in SCOPED_READS:
+        if "get" in operations and "{" not in path and path not in scoped_reads:
             session.send_request("GET", path, expected_status=403)
     for target in "lookup/203.0.113.1:2000", "gateways/shop/blocks", "leases/1", "hosts/host-0/reload":
         session.send_request("GET", f"/v1/{target}", expected_status=403)

@@ -1,0 +1,1 @@
+blocknat_add_benchmark(usage DEPENDS blocknat_usage)

@@ -1,0 +1,46 @@
+# Usage records (N247)
+
+## Problem
+
+Each controller summed the differences between the VM counters that it happened to decode, in memory. Traffic was lost before the first
+scrape, during an outage of the controllers, and with a VM that an agent forgot. The runbook's billing query gave 86 of 400 MiB.
+
+The target is 10,000 hosts with 60 of 2,500 gateways each. That is 600,000 changing counters, 2,000 reports a second, and 5.4 million
+gateway-hours in 90 days.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Totals in the replicated log | Not built. Exactly-once needs each host's last values in the state: 600,000 entries in every checkpoint and border snapshot, on the main thread. A restore would also take usage back. |
+| Numbered increments, and a watermark per host | Not built. Two replicas whose watermarks differ both ways cannot be merged, so an empty disk needs a snapshot transfer of its own. |
+| Each agent delivers to every controller | Not built. A controller with an empty disk still needs its peers, and a host must outlive every outage. |
+| Keep each host's hours for 90 days | Not built: tens of GB, extrapolated. |
+| Cumulative periods that merge by maximum, summarized after two hours | Chosen. [The protocol](../../src/usage/README.md) has one mechanism for reports, replication and repair. |
+
+Periods carry names and not UIDs. That triples their size, but a deleted gateway needs no lookup, and a restore that reuses a UID cannot
+bill another tenant.
+
+SQLite holds the records, with one transaction open between commits. Its page cache then combines a period's updates, and a commit's
+interval grows from 0.5 to 30 s with the changed bytes, because etcd shares the disk. Reports go from the session threads to the usage
+thread. Peers pull over the agents' port for the same reason: the API and the peer sessions run on the main thread.
+
+## Measurements
+
+See `bench/usage`.
+
+## What stays inexact
+
+- A power loss costs up to 5 s plus one write. If the agent was already dead, it costs what the kernel forwarded since then, because nothing
+  else can write to the disk. A reboot on the fast path cannot be told from that, so its hour is marked incomplete.
+- Traffic that the kernel forwards across the end of an hour while no agent runs is counted, in the earlier hour. All of those hours are
+  marked incomplete.
+- A host that is destroyed loses what it had not reported. In a large region, so does one whose last 30 s were only in the memory of
+  controllers that all crash too.
+
+## Prometheus
+
+`increase()` omits a series' first value and takes any decrease for a reset, which with a lifetime total would bill everything again. The
+counters are therefore exported only from committed data, after a controller has caught up, and the recipe subtracts maxima.
+
+A live migration must give the destination's ledger the moved counters as already counted, as `restart_counting` does after an upgrade.

@@ -1,0 +1,2 @@
+pkg_check_modules(usage_sqlite REQUIRED IMPORTED_TARGET GLOBAL sqlite3)
+blocknat_add_library(usage DEPENDS blocknat_io blocknat_state PkgConfig::usage_sqlite)

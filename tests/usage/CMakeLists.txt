@@ -1,0 +1,1 @@
+blocknat_add_test(usage DEPENDS blocknat_agent blocknat_usage)
