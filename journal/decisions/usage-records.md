@@ -15,7 +15,7 @@ gateway-hours in 90 days.
 | Totals in the replicated log | Not built. Exactly-once needs each host's last values in the state: 600,000 entries in every checkpoint and border snapshot, on the main thread. A restore would also take usage back. |
 | Numbered increments, and a watermark per host | Not built. Two replicas whose watermarks differ both ways cannot be merged, so an empty disk needs a snapshot transfer of its own. |
 | Each agent delivers to every controller | Not built. A controller with an empty disk still needs its peers, and a host must outlive every outage. |
-| Keep each host's hours for 90 days | Not built: tens of GB, extrapolated. |
+| Keep each host's hours for 90 days | Not built: 62 GB on each controller, extrapolated from 29 MB an hour. |
 | Cumulative periods that merge by maximum, summarized after two hours | Chosen. [The protocol](../../src/usage/README.md) has one mechanism for reports, replication and repair. |
 
 Periods carry names and not UIDs. That triples their size, but a deleted gateway needs no lookup, and a restore that reuses a UID cannot
@@ -27,7 +27,13 @@ thread. Peers pull over the agents' port for the same reason: the API and the pe
 
 ## Measurements
 
-See `bench/usage`.
+`usage_benchmark`, one run on a loaded machine, at the target size:
+
+| Work | Measured |
+| --- | --- |
+| One report of every host (5 s of reports, 29 MB), and a commit | 1.5 s of CPU on the usage thread. The peers' copies come on top. |
+| One tenant's 30 days | 3.7 ms |
+| A summarized hour on disk | 388 KB, which extrapolates to 840 MB in 90 days |
 
 ## What stays inexact
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "base/time.h"
+#include "state/resources/defaults.h"
 
 namespace blocknat {
 namespace {
@@ -39,6 +39,8 @@ constexpr Limit kLimits[] = {
     {"min_ports_per_vm", Bound::MaxReservation, &Gateway::min_ports_per_vm,
      &Gateway::set_min_ports_per_vm},
     {"reuse_delay", Bound::MinDuration, &Gateway::reuse_delay_ms, &Gateway::set_reuse_delay_ms},
+    {"stream_reuse_delay", Bound::MinDuration, &Gateway::stream_reuse_delay_ms,
+     &Gateway::set_stream_reuse_delay_ms},
     {"tcp_established_timeout", Bound::MaxDuration, &Gateway::tcp_established_timeout_ms,
      &Gateway::set_tcp_established_timeout_ms},
     {"tcp_transitory_timeout", Bound::MaxDuration, &Gateway::tcp_transitory_timeout_ms,
@@ -108,7 +110,10 @@ Status check_tenant_gateway(const Gateway& declared, const Gateway& current) {
         "a tenant may change only addresses, limits and timeouts, and must repeat the other keys, "
         "such as flow_log and denied_destinations");
   }
-  return check_limits(declared, get_operator_limits(current));
+  // A controller of release 0.2.0 passes a declaration on without the field.
+  Gateway values = declared;
+  values.set_stream_reuse_delay_ms(to_milliseconds(get_stream_reuse_delay(declared)));
+  return check_limits(values, get_operator_limits(current));
 }
 
 Status check_restrictions_kept(const Gateway& source, const Gateway& destination) {
