@@ -1,6 +1,6 @@
 # The orchestrator names the guest
 
-Fixes W12, W16, N81 and N251. It builds on [binding a VM to its guest](guest-identity.md).
+Fixes W12, W16, N81, N251, N308 and N309. It builds on [binding a VM to its guest](guest-identity.md).
 
 **Problem.** The agent inferred a VM's guest from its device, and about 30 bugs came from that. Each fix added a flag to
 `device_manager.cpp`, which reached 813 lines without a unit test. Three cases had no fix, because they took absent
@@ -29,6 +29,9 @@ The first `guest_id` must keep the flows in either order of `apply` and `attach`
 only the one on which it has heard the VM's guest. Labeling whatever the VM's name selects would have given the ID to a
 refused stranger on `vnet0`. A pinned VM is asked by ARP after each restart, so that this evidence needs no stored flag.
 
+A label is also evidence against a VM without a `guest_id`. A tester, a model, showed that a stale declaration took a device that
+was labeled for another guest (N308). Such a VM now keeps a labeled device only if its guest was heard there before.
+
 An agent of 0.2.0 would ignore the ID and attach by name, so it is not given such a VM.
 
 ## One state machine
@@ -56,6 +59,9 @@ The count is of probes, not of time, so a stalled agent ends no flow. It defers 
 While a guest is unresponsive its packets take the user-space path, where they count as evidence, so a guest that floods its
 own queue keeps its flows. The first version of the program passed an expired port's replies to the daemon before it had tried
 the other owners of a sliced block, which would have stopped their replies too.
+
+Only the poll, every 5 s, noticed at first that a veth's peer had joined a bridge (N309). The filter for link notifications now
+disarms the watch in that call.
 
 **Cost.** Five ARP requests a second for each such guest. It gets no reply from 0.8 s after the agent's death. Without a
 `guest_id`, a pause of 1.4 s ends its flows. [Promises](../../docs/promises.md) lists what remains invisible.

@@ -98,6 +98,7 @@ void DeviceManager::attach_device(const proto::Vm& vm) {
       inherited && request.inherited_owner) {
     auto [binding, port] = import_port(vm, inherited.mapped(), *request.inherited_owner);
     attachment.error.clear();
+    attachment.overload_drops.set_baseline(port->query_overflow_count());
     attachment.device.set_binding(binding, std::move(port));
     if (context_.tap_monitor) {
       context_.tap_monitor->wait_for_links();  // The port has queued packets.
@@ -115,7 +116,6 @@ void DeviceManager::update_device(const proto::Vm& vm) {
   attachment->device.set_prefixes(vm);
   if (VmRequest& request = attachment->request; request.vm->guest_id() != vm.guest_id()) {
     request.vm = std::make_shared<const proto::Vm>(vm);
-    request.accepted_device_id = attachment->guest.get_identity().get_accepted_device_id();
     attachment->has_update = false;
     schedule_requests(0s);
   }
@@ -228,6 +228,21 @@ std::string DeviceManager::get_error(VmId vm_id) const {
              : attachment->guest.get_error(attachment->request.vm->interface());
 }
 
+void DeviceManager::add_drops(proto::VmUsage& usage, MonotonicTime current_time) {
+  Attachment* attachment = find_attachment(VmId(usage.vm_id()));
+  if (attachment == nullptr) {
+    return;
+  }
+  const EthernetPort* port = attachment->device.find_port();
+  attachment->overload_drops.sample_counter(
+      attachment->guest.get_expired_count() + (port != nullptr ? port->query_overflow_count() : 0),
+      current_time);
+  attachment->overload_drops.add_record("interface_overload", current_time, usage);
+  attachment->other_guest_drops.sample_counter(attachment->guest.get_other_guest_count(),
+                                               current_time);
+  attachment->other_guest_drops.add_record("other_guest", current_time, usage);
+}
+
 AttachmentCounters DeviceManager::get_counters() const {
   AttachmentCounters total = counters_;
   for (const auto& [vm_id, attachment] : attachments_) {
@@ -273,6 +288,7 @@ void DeviceManager::send_requests() {
     GuestPort& guest = attachment->guest;
     VmRequest& request = requests[vm_id] = attachment->request;
     request.binding = attachment->device.get_binding();
+    request.accepted_device_id = guest.get_identity().get_accepted_device_id();
     request.guest_mac_address = guest.get_identity().get_mac_address();
     request.alternative_mac_addresses = guest.get_identity().get_alternative_addresses();
     guest.handle_request_sent(generation);

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "attachment/departed_resets.h"
+#include "attachment/drop_sampler.h"
 #include "attachment/guest_port.h"
 #include "attachment/interface_device.h"
 #include "attachment/interface_watcher.h"
@@ -71,6 +72,8 @@ class DeviceManager {
   /// Returns why the VM's interface carries no packets, or an empty string.
   std::string get_error(VmId vm_id) const;
   std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const;
+  /// Adds the recent drops on the device of the VM that `usage` names.
+  void add_drops(proto::VmUsage& usage, MonotonicTime current_time);
   AttachmentCounters get_counters() const;
   std::size_t count_devices(PacketPath path) const;
 
@@ -92,6 +95,8 @@ class DeviceManager {
     /// Why the device has no port.
     std::string error = "the interface is being opened";
     std::vector<std::span<std::uint8_t>> send_queue;
+    DropSampler overload_drops;
+    DropSampler other_guest_drops;
     bool is_initial = false;
     bool has_update = false;
     bool is_detaching = false;

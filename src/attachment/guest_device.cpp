@@ -68,6 +68,20 @@ Status check_guest_label(const proto::Vm& vm, const Link& link, const Link& gues
   return has_label ? Status() : make_label_error(vm);
 }
 
+Status check_no_label(const proto::Vm& vm, const Link& link, const Link& guest_link) {
+  for (const Link* device : {&link, &guest_link}) {
+    for (const std::string& label : list_guest_labels(*device)) {
+      if (label != make_guest_label(vm.interface())) {
+        return make_error(
+            "interface {} has the label of a guest; give the VM that guest_id if the guest is its "
+            "own",
+            device->name);
+      }
+    }
+  }
+  return {};
+}
+
 // A thread can be stopped between its check of the guest and its write, for any time. Only a watch
 // makes that write fail after the TAP's next process has opened it.
 Status check_unwatched_guest(const proto::Vm& vm, const Link& guest_link) {

@@ -23,6 +23,10 @@ tl::unexpected<Error> make_label_error(const proto::Vm& vm);
 /// neither has another label.
 Status check_guest_label(const proto::Vm& vm, const Link& link, const Link& guest_link);
 
+/// Fails if either device has a label, unless that is of the VM's `interface`, as the libvirt hook
+/// sets it. `vm` has no `guest_id`.
+Status check_no_label(const proto::Vm& vm, const Link& link, const Link& guest_link);
+
 /// Fails if a guest that has no GuestWatch could pass a reply to its successor. It may block.
 Status check_unwatched_guest(const proto::Vm& vm, const Link& guest_link);
 

@@ -156,7 +156,11 @@ GuestActions GuestIdentity::handle_frames(EthernetGateway& gateway, bool has_sam
   // The batch may mix the packets of both stations.
   actions.ends_flows = actions.drops_batch = has_station_changed;
   owner_.has_ambiguous_pin = gateway.has_ambiguous_pin();
-  is_heard_ = !gateway.get_refused_station() && (is_heard_ || has_guest_activity);
+  if (const bool is_heard = !gateway.get_refused_station() && (is_heard_ || has_guest_activity);
+      std::exchange(is_heard_, is_heard) != is_heard) {
+    // Two stations can alternate, and only the first frame on a device is urgent.
+    request_pass(actions, owner_.mac_address == MacAddress{} ? 0s : kStationChangeDelay);
+  }
   if (alternative_addresses_ && *alternative_addresses_ != gateway.get_alternative_addresses()) {
     alternative_addresses_ = gateway.get_alternative_addresses();
     request_pass(actions, 0s);

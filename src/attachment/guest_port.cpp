@@ -185,11 +185,13 @@ void GuestPort::receive_packets() {
   const Packets packets = device_.receive_packets();
   if (!check_frames()) {
     counters_.other_guest_count += packets.size();
+    other_guest_count_ += packets.size();
   } else if (!packets.empty()) {
     submit_packets(packets, get_request_verdict());
   }
   if (const std::size_t expired_count = device_.discard_expired(); expired_count != 0) {
     counters_.overflow_count += expired_count;
+    expired_count_ += expired_count;
     station_timer_.set_timeout(0s);  // They may include another guest's first frames.
   }
 }

@@ -59,6 +59,9 @@ class GuestPort {
   const std::optional<FlowOwner>& get_saved_owner() const { return saved_owner_; }
   /// Returns the MAC address of this attachment's guest, or else that of announce_gateway.
   MacAddress get_last_mac_address() const;
+  /// Both count only this VM's frames, and exclude the device's own drops.
+  std::uint64_t get_expired_count() const { return expired_count_; }
+  std::uint64_t get_other_guest_count() const { return other_guest_count_; }
   bool is_ending_flows() const { return is_ending_flows_; }
   bool has_deferred_packets() const { return !deferred_requests_.empty(); }
   /// Returns why the guest has no NAT although it has a device, or an empty string.
@@ -88,6 +91,8 @@ class GuestPort {
   Handlers handlers_;
   AttachmentCounters& counters_;
   std::optional<FlowOwner> saved_owner_;
+  std::uint64_t expired_count_ = 0;
+  std::uint64_t other_guest_count_ = 0;
   bool is_reading_ = false;
   bool is_ending_flows_ = false;
   /// One batch. The device is not read while there is one.

@@ -186,7 +186,9 @@ void InterfaceReconciler::apply_requests(const VmRequests& requests) {
       add_vm(request);
     }
     InterfaceState& state = vms_.at(vm_id);
-    state.needs_update |= std::exchange(state.vm, request.vm) != request.vm;
+    if (std::exchange(state.vm, request.vm) != request.vm) {
+      state.needs_update = state.may_label_device = true;
+    }
     state.accepted_device_id = request.accepted_device_id;
     state.applied_binding = request.binding;
     // A request can predate the last update.
@@ -223,6 +225,7 @@ void InterfaceReconciler::add_vm(const VmRequest& request) {
   if (const std::optional<FlowOwner>& owner = request.inherited_owner) {
     guest.interface_id = owner->device.interface_id;
     state.device_id = owner->device.device_id;
+    state.inherited_device_id = owner->mac_address != MacAddress{} ? state.device_id : 0;
     if (owner->mac_address != MacAddress{} || !is_guest_pinned(*request.vm)) {
       guest.guest_mac_address = owner->mac_address;
     }
@@ -264,9 +267,9 @@ Result<const Link*> InterfaceReconciler::find_usable_link(const proto::Vm& vm,
 
 bool InterfaceReconciler::label_accepted_devices(const LinkTable& links) {
   bool has_labeled_device = false;
-  for (const auto& [vm_id, state] : vms_) {
+  for (auto& [vm_id, state] : vms_) {
     const proto::Vm& vm = *state.vm;
-    const Link* link = state.needs_update && state.accepted_device_id != 0
+    const Link* link = std::exchange(state.may_label_device, false)
                            ? links.find_by_name(get_interface_key(vm.interface()))
                            : nullptr;
     if (link == nullptr) {
@@ -350,6 +353,10 @@ Result<Binding> InterfaceReconciler::plan_binding(InterfaceState& state, const L
   if (!vm.guest_id().empty()) {
     BLOCKNAT_RETURN_IF_ERROR(check_guest_label(vm, *link, guest_link));
     binding.label = make_guest_label(vm.guest_id());
+  } else if (binding.device_id != state.accepted_device_id &&
+             binding.device_id != state.inherited_device_id) {
+    // Only a guest that has been heard as the VM's may get its label before the VM gets the ID.
+    BLOCKNAT_RETURN_IF_ERROR(check_no_label(vm, *link, guest_link));
   }
   binding.is_behind_switch = has_hidden_switch(vm, guest_link);
   if (guest_watcher_ && state.watch_error.empty()) {

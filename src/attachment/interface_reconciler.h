@@ -22,8 +22,7 @@ struct VmRequest {
   std::shared_ptr<const proto::Vm> vm;
   /// Tells two declarations with one attachment ID apart.
   std::uint64_t serial_number = 0;
-  /// GuestIdentity::get_accepted_device_id when the VM got its first `guest_id`. That device gets
-  /// the label, so that the flows continue.
+  /// See GuestIdentity::get_accepted_device_id.
   std::uint64_t accepted_device_id = 0;
   /// The binding of the open port, if there is one.
   std::optional<Binding> binding;
@@ -97,8 +96,13 @@ class InterfaceReconciler {
     std::uint64_t serial_number = 0;
     /// Set from a new `vm` until its first update.
     bool needs_update = true;
-    /// See VmRequest. It counts until that update.
+    /// The VM has just got its first `guest_id`. The accepted device gets that label, so that the
+    /// flows continue.
+    bool may_label_device = false;
+    /// See VmRequest.
     std::uint64_t accepted_device_id = 0;
+    /// The device of a predecessor's known guest, or 0.
+    std::uint64_t inherited_device_id = 0;
     /// The last update.
     Result<Binding> binding = tl::make_unexpected(Error());
     /// The last binding that the packet thread has reported.

@@ -177,10 +177,15 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
          "Check `blocknat get borders`, and that the underlay passes the tunnel's UDP port."});
   }
   if (!input.usage.attachment_error().empty()) {
-    findings.push_back({true, "interface_not_attached",
-                        fmt::format("Interface {} is not attached: {}.", input.vm.interface(),
-                                    input.usage.attachment_error()),
-                        "Start the VM, or correct its `interface`."});
+    findings.push_back(
+        {true, "interface_not_attached",
+         fmt::format("{} is not attached: {}.",
+                     input.vm.guest_id().empty() ? "Interface " + input.vm.interface()
+                                                 : "Guest " + input.vm.guest_id(),
+                     input.usage.attachment_error()),
+         input.vm.guest_id().empty()
+             ? "Start the VM, or correct its `interface`."
+             : "Start the VM, and label its device with `blocknat attach`."});
   }
 }
 

@@ -208,10 +208,12 @@ extern "C" [[gnu::section("socket")]] uint32_t watch_interfaces(__sk_buff* conte
 }
 
 /// For the link notifications of all namespaces. It runs before a moved interface has arrived.
+/// A peer that has a master leads to a switch, which needs other checks of the guest.
 extern "C" [[gnu::section("socket")]] uint32_t watch_veth_peers(__sk_buff* context) {
   LinkMessage message{};
-  if (!load_value(context, 0, message) || message.header.nlmsg_type != RTM_DELLINK ||
-      load_link_attribute(context, IFLA_NEW_IFINDEX) == 0) {
+  if (!load_value(context, 0, message) ||
+      load_link_attribute(context, message.header.nlmsg_type == RTM_DELLINK ? IFLA_NEW_IFINDEX
+                                                                            : IFLA_MASTER) == 0) {
     return 0;
   }
   const uint64_t key =

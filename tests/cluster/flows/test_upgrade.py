@@ -1,5 +1,6 @@
 """A loaded cluster of the previous release upgrades node by node, and keeps its flows."""
 
+import json
 import os
 import pathlib
 import shutil
@@ -69,6 +70,14 @@ def start_release(start_region, installation_directory):
     return start_region(GATEWAYS, VMS, controller_count=3, program=shutil.copy(BLOCKNAT, installation_directory))
 
 
+def declare_guest_ids(cluster):
+    """Returns False while a node lacks the feature."""
+    manifest = json.dumps({"vms": [{**vm, "guest_id": vm["name"]} for vm in VMS]})
+    result = cluster.run_cli("apply", "--wait", "-f", "-", input=manifest, check=False)
+    assert result.returncode == 0 or "guest_id" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
 def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_region, tmp_path):
     cluster = start_release(start_region, tmp_path)
     server, pairs = TcpServer(cluster), []
@@ -81,11 +90,16 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
         print("upgrading", node_name)
         pairs += [pair for name in VM_NAMES for pair in server.open_pairs(name, 5)]
         assert get_program_directory(cluster, node_name) == released_directory.resolve()
+        assert not declare_guest_ids(cluster)
         UPGRADE_STEPS[node_name.split("-")[0]](cluster, node_name, datagram_flows)
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
         for pair in pairs:
             assert_connected(pair[::-1])
     assert len(pairs) == 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
+
+    wait_until(lambda: declare_guest_ids(cluster))
+    for pair in pairs:
+        assert_connected(pair[::-1])
 
 
 def test_agent_continues_the_flows_of_a_killed_agent_of_the_previous_release(start_region, tmp_path):

@@ -89,6 +89,8 @@ def test_first_guest_id_keeps_the_flows_and_a_second_gives_new_leases(cluster, c
 
     if is_labeled_first:
         attach_guest(cluster, "first", INTERFACE)
+        with set_agent_state(cluster, "dead"):
+            pass
     declare_guest(cluster, "first")
     attach_guest(cluster, "first", INTERFACE)
     with set_agent_state(cluster, "dead"):
@@ -106,6 +108,17 @@ def test_first_guest_id_keeps_the_flows_and_a_second_gives_new_leases(cluster, c
 
 
 @on_one_path
+def test_vm_without_a_guest_id_gets_no_labeled_device_of_an_unknown_guest(cluster, create_guest):
+    declare_guest(cluster, None)
+    guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
+
+    attach_guest(cluster, "other", INTERFACE)
+
+    wait_for_diagnosis(cluster, "has the label of a guest")
+    assert not guest.create_flow().passes_request()
+
+
+@on_one_path
 def test_attach_rejects_bad_input_and_changes_nothing(cluster):
     for guest_id, device, message in [("a/b", "port0", "must be 1 to 100"), ("a" * 101, "port0", "must be 1 to 100"),
                                       ("neighbor", "missing0", "no Ethernet device"),
@@ -118,8 +131,8 @@ def test_attach_rejects_bad_input_and_changes_nothing(cluster):
 class SwitchedGuest(VethGuest):
     """A guest on a port of the bridge in `switch`."""
 
-    def __init__(self, cluster, switch, namespace, mac_address):
-        self.cluster, self.interface = cluster, "trunk0"
+    def __init__(self, cluster, switch, namespace, mac_address, interface="trunk0"):
+        self.cluster, self.interface = cluster, interface
         switch.run_script(f"ip link add guest0 master br0 up type veth peer name eth0 address {mac_address} "
                           f"netns {namespace.path}")
         self.take_device(namespace)
@@ -157,6 +170,19 @@ def test_successor_behind_a_switch_gets_no_reply(cluster, create_namespace, inte
     clone = SwitchedGuest(cluster, switch, create_namespace(), FIRST_MAC_ADDRESS)
     clone.open_flow()
     assert not clone.captures_reply(flow)
+
+
+@on_one_path
+def test_no_reply_follows_a_veths_peer_into_a_switch(cluster, create_guest, create_namespace):
+    guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
+    declare_guest(cluster, None)
+    flow = guest.open_flow()
+
+    with set_agent_state(cluster, "paused"):
+        guest.namespace.run_script("ip link add br0 up type bridge; ip link set eth0 master br0;"
+                                   "ip address flush eth0; ip link set eth0 address 06:00:00:00:00:77")
+        stranger = SwitchedGuest(cluster, guest.namespace, create_namespace(), SECOND_MAC_ADDRESS, INTERFACE)
+        assert not stranger.captures_reply(flow)
 
 
 @on_one_path
