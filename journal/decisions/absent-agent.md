@@ -19,6 +19,9 @@ and while somebody listens for changes.
   thread that reads the rules and the one that switches the path.
 - **A guard process outlives the agent.** It has the same sockets, and runs the same query. An unrelated rule therefore
   stops a dead agent's VMs only for that query. While the agent is late, it also polls what Linux does not announce.
+- **A rule that has stopped a VM stays in force.** The first version let a returning agent forward in user space while it built
+  the gateway port, which reopened the denied traffic, with STP for 30 s. Such kinds now stop user space too. For a rule that a
+  running agent finds, that was rejected: one bridge rule would interrupt every bridged VM, instead of applying a moment later.
 - **The last listener's death stops the fast path.** Each listener's thread ID is a robust futex in the map. Linux erases
   it at exit or `execve`, before it closes the sockets. A later agent then disarms every watch, since it may have missed a
   change.

@@ -24,6 +24,8 @@ Only the last was built.
 | With forwarding on, a guest could reach the underlay, where the tunnel is not authenticated. | A blackhole routing rule and an nftables rule each prevent that, so a flush of either is harmless. |
 | A host may already route between its VMs. | Only packets for the gateway's MAC address get the mark that selects the agent's table. |
 | The host may route the VM's address to another guest. | The port's packets never reach the main table, and may leave only through the VM's interface. |
+| Connection tracking would join the fragments and connections of VMs with one address. | Each VM gets a zone, but only if the host's rules track connections, since the zone would turn that on. |
+| The host takes the packets for its own addresses. | Such a VM is refused. |
 
 Failed attempts:
 

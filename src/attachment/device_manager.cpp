@@ -245,6 +245,7 @@ void DeviceManager::add_drops(proto::VmUsage& usage, MonotonicTime current_time)
 
 AttachmentCounters DeviceManager::get_counters() const {
   AttachmentCounters total = counters_;
+  total.closed_count += context_.rule_drop_count;
   for (const auto& [vm_id, attachment] : attachments_) {
     if (EthernetPort* port = attachment->device.find_port()) {
       add_port_counters(total, *port);

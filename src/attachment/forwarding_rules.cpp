@@ -18,6 +18,7 @@ ForwardingRules::ForwardingRules(std::vector<NetfilterChain> base_chains,
     : base_chains_(std::move(base_chains)) {
   for (const IpRule& rule : rules) {
     rules_[{rule.family, rule.table_name, rule.chain_name}].push_back(rule);
+    uses_conntrack_ |= rule.uses_conntrack;
   }
 }
 

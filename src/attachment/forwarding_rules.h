@@ -24,6 +24,7 @@ class ForwardingRules {
   /// Returns false only if the packets between a VM's `interface` and its gateway `port` can reach
   /// no rule that names `interface`, no rule that may restrict them, and no policy "drop".
   bool may_concern(const NamedInterface& interface, const NamedInterface& port) const;
+  bool uses_conntrack() const { return uses_conntrack_; }
 
  private:
   /// The family, the table's name and the chain's name.
@@ -34,6 +35,7 @@ class ForwardingRules {
 
   std::vector<NetfilterChain> base_chains_;
   std::map<ChainKey, std::vector<IpRule>> rules_;
+  bool uses_conntrack_ = false;
 };
 
 }  // namespace blocknat::attachment

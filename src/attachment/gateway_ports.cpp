@@ -112,7 +112,8 @@ Result<VethPair> ensure_port(const PortSettings& settings, const Link& vm_link,
 
 /// Returns the connection to the port `pair`, after adding its routes.
 Result<GatewayConnection> connect_port(const GatewayPorts::PortRequest& request, VethPair pair,
-                                       const Link& vm_link, const Result<GatewayRoutes>& routes) {
+                                       const Link& vm_link, const Result<GatewayRoutes>& routes,
+                                       const HostPolicy& policy) {
   const bool is_bridged = vm_link.master_index != 0;
   GatewayConnection connection{.vm_interface_index = vm_link.index,
                                .vm_interface_name = is_bridged ? "" : vm_link.name,
@@ -123,7 +124,9 @@ Result<GatewayConnection> connect_port(const GatewayPorts::PortRequest& request,
                                .is_released = !is_bridged && request.is_released};
   if (!is_bridged && request.is_routed) {
     BLOCKNAT_RETURN_IF_ERROR(routes);
+    BLOCKNAT_RETURN_IF_ERROR(check_routable(request.vm_address));
     connection.is_routed = true;
+    connection.has_zone = policy.may_track_connections();
     connection.guest_mac_address = request.guest_mac_address;
     connection.owns_forwarding = routes->owns_forwarding(vm_link);
     BLOCKNAT_RETURN_IF_ERROR(routes->ensure_routes(connection));
@@ -157,7 +160,7 @@ GatewayPorts::PortIndexes GatewayPorts::reconcile_ports(const PortRequests& requ
     indexes[interface_index] =
         ensure_port(settings, vm_link, links).and_then([&](VethPair pair) -> Result<unsigned> {
           BLOCKNAT_ASSIGN_OR_RETURN(
-              connection, connect_port(requests.at(vm_link.index), pair, vm_link, routes));
+              connection, connect_port(requests.at(vm_link.index), pair, vm_link, routes, policy));
           connections.push_back(connection);
           const Link* port = links.find_by_index(pair.index);
           const bool is_forwarding = port != nullptr && port->is_forwarding;

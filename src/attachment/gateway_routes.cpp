@@ -48,6 +48,17 @@ Status set_route(unsigned input_index, unsigned output_index, const MacAddress& 
 
 }  // namespace
 
+Status check_routable(Ipv4Address vm_address) {
+  RoutingRequest request(RTM_GETROUTE, /*flags=*/0,
+                         rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32});
+  mnl_attr_put_u32(request.get_message(), RTA_DST, convert_byte_order(vm_address.get_value()));
+  if (request.execute() && get_body<rtmsg>(request.get_message()).rtm_type != RTN_UNICAST) {
+    return make_error("the host cannot route to address={}, which it uses itself",
+                      to_string(vm_address));
+  }
+  return {};
+}
+
 Result<GatewayRoutes> GatewayRoutes::query(const LinkTable& links) {
   GatewayRoutes routes(links);
   const auto add_rule = [&](const nlmsghdr* message) {

@@ -14,6 +14,9 @@
 
 namespace blocknat::attachment {
 
+/// Fails if the host would take a VM's replies to `vm_address` itself.
+Status check_routable(Ipv4Address vm_address);
+
 class GatewayRoutes {
  public:
   /// `links` must outlive the result.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/netfilter.h>
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <vector>
 
@@ -100,6 +101,24 @@ flush set ip {0} nat_destinations
 flush set ip {0} closed_interfaces
 )";
 
+// Without zones, the host would join the connections and the fragments of VMs with one address.
+// Reassembly has the priority -400. The second chain leaves the raw chains' choice of a zone.
+constexpr std::string_view kZoneChains = R"(table ip {0} {{
+  chain select_zone {{
+    ct zone set iif map {{ {1} }} accept
+    ct zone set iif . ether daddr map {{ {2} }}
+  }}
+  chain separate_fragments {{
+    type filter hook prerouting priority -401;
+    ip frag-off & 0x3fff != 0 goto select_zone
+  }}
+  chain separate_connections {{
+    type filter hook prerouting priority -201;
+    goto select_zone
+  }}
+}}
+)";
+
 /// Routing replaces a request's source MAC address, by which the NAT identifies the guest. The mark
 /// therefore carries this hash of it to the gateway port, where a map restores it.
 constexpr std::string_view kStationHash = "jhash ether saddr mod 0xffffffff seed 0x626e6174";
@@ -148,6 +167,7 @@ std::string format_connection(std::string_view format, const GatewayConnection& 
       fmt::arg("gateway", format_mac_address(connection.gateway_mac_address)),
       fmt::arg("guest", format_mac_address(connection.guest_mac_address)),
       fmt::arg("transit", format_mac_address(get_transit_mac_address(connection.port_index))),
+      fmt::arg("zone", 0x8000U | (connection.vm_interface_index & 0x7fffU)),
       fmt::arg("station_hash", kStationHash));
 }
 
@@ -243,6 +263,11 @@ GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections
   if (!routed.empty()) {
     tables += format_ip_table(routed);
     rules.chain_count += 4;
+  }
+  if (std::ranges::any_of(routed, &GatewayConnection::has_zone)) {
+    tables += fmt::format(kZoneChains, kIpTableName, format_elements("{port} : {zone}, ", routed),
+                          format_elements("{vm} . {gateway} : {zone}, ", routed));
+    rules.chain_count += 2;
   }
   const std::string bridge_deletion = format_table_deletion("bridge", kLinkTableName);
   const std::string ip_deletion = format_table_deletion("ip", kIpTableName);

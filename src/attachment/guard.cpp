@@ -40,7 +40,7 @@ class Guard {
     pin_id_ = identify_pin();
     for (const auto& [name, map] :
          {std::pair("guest_watches", &maps_.guest_watches),
-          std::pair("host_watch", &maps_.host_watch), std::pair("settings_map", &settings_)}) {
+          std::pair("host_watch", &maps_.host_watch), std::pair("settings_map", &maps_.settings)}) {
       BLOCKNAT_ASSIGN_OR_RETURN(
           opened, fastpath::BpfMap::open(pins_, AgentMapSet::kPinPrefix + std::string(name)));
       *map = std::move(opened);
@@ -72,13 +72,16 @@ class Guard {
             }));
   }
 
+  bool is_agent_absent() const {
+    return fastpath::is_agent_absent(maps_.get_host(),
+                                     maps_.settings.get_elements<fastpath::AgentSettings>().front(),
+                                     get_monotonic_time().time_since_epoch().count());
+  }
+
   void poll_state() {
-    const auto& settings = settings_.get_elements<fastpath::AgentSettings>().front();
     if (!is_needed()) {
       loop_.stop();
-    } else if (!maps_.is_listening(Listener::Agent) ||
-               get_monotonic_time() >
-                   MonotonicTime(Duration(flow::load_shared(settings.daemon_deadline_ns)))) {
+    } else if (is_agent_absent()) {
       check_rules();
     }
     poll_timer_.set_timeout(kPollInterval);
@@ -112,7 +115,7 @@ class Guard {
           (kinds & ~previous_state & fastpath::kIfbRedirects) != 0) {
         set_watch_state(maps_.get_watches()[index], GuestWatch::kDisarmed);
       }
-      fastpath::store_rule_kinds(host.rule_states[index], previous_state, kinds);
+      fastpath::store_rule_kinds(host.rule_states[index], previous_state, kinds, is_agent_absent());
     }
   }
 
@@ -120,7 +123,6 @@ class Guard {
   fastpath::PinDirectory pins_;
   std::uint64_t pin_id_ = 0;
   fastpath::WatchMaps maps_;
-  fastpath::BpfMap settings_;
   std::unique_ptr<fastpath::ChangeListener> listener_;
   MonotonicTime earliest_check_time_;
   Timer check_timer_{loop_, [this] { check_rules(); }};

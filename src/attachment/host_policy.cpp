@@ -196,6 +196,11 @@ bool HostPolicy::has_bridge_rules(const Link& port) const {
                                                                        bridge->calls_iptables)));
 }
 
+bool HostPolicy::may_track_connections() const {
+  return has_legacy_ip_rules_ ||
+         (forwarding_rules_ && (!*forwarding_rules_ || (*forwarding_rules_)->uses_conntrack()));
+}
+
 bool HostPolicy::has_forwarding_rules(const Link& link) const {
   if (link.master_index != 0) {
     return false;
@@ -211,8 +216,11 @@ bool HostPolicy::has_forwarding_rules(const Link& link) const {
     return false;
   }
   if (!forwarding_rules_) {
-    forwarding_rules_ = list_ip_rules().map(
-        [&](const std::vector<IpRule>& rules) { return ForwardingRules(ip_chains_, rules); });
+    forwarding_rules_ = list_ip_rules().map([&](std::vector<IpRule> rules) {
+      std::erase_if(rules,
+                    [](const IpRule& rule) { return is_own_table(rule.family, rule.table_name); });
+      return ForwardingRules(ip_chains_, rules);
+    });
   }
   const std::string port_name = get_gateway_port_name(link.index);
   const Link* port = links_->find_by_name(port_name);

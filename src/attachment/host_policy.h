@@ -60,6 +60,8 @@ class HostPolicy {
   bool has_ifb_device() const { return has_ifb_device_; }
   /// Returns the number of chains in the agent's tables. See is_own_table.
   std::size_t get_own_chain_count() const { return own_chain_count_; }
+  /// Returns false only if the rules that query_interface has read track no connection.
+  bool may_track_connections() const;
   /// A user-space Open vSwitch has exited, and nothing shows which ports it will have again.
   bool is_switch_stopped() const { return switch_ != nullptr && !switch_->is_promiscuous; }
   std::span<const QueueingDiscipline> get_disciplines(unsigned interface_index) const;

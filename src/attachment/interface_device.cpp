@@ -124,7 +124,18 @@ void InterfaceDevice::set_forwarding(bool may_forward, MonotonicTime reply_deadl
 }
 
 Packets InterfaceDevice::receive_packets() {
-  return port_->receive_packets();
+  const Packets packets = port_->receive_packets();
+  if (would_bypass_rules()) {
+    context_.rule_drop_count += packets.size();
+    return {};
+  }
+  return packets;
+}
+
+bool InterfaceDevice::would_bypass_rules() const {
+  return binding_ && binding_->watch_index != 0 && !is_own_tap_ &&
+         (context_.guest_watcher->get_enforced_rules(binding_->watch_index) &
+          ~(binding_->applied_rules | get_socket_rules(binding_->bridge_index != 0))) != 0;
 }
 
 void InterfaceDevice::receive_arp_frames() {
@@ -135,7 +146,7 @@ void InterfaceDevice::receive_arp_frames() {
 }
 
 bool InterfaceDevice::send_packets(Packets packets) {
-  if (!binding_ || !has_same_port()) {
+  if (!binding_ || !has_same_port() || would_bypass_rules()) {
     return false;
   }
   const WriteGate* gate = nullptr;

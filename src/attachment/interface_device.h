@@ -32,6 +32,8 @@ struct InterfaceContext {
   std::shared_ptr<fastpath::GuestWatcher> guest_watcher;
   /// Starts with the first TAP of the agent, or the first binding that has no GuestWatch.
   std::optional<TapMonitor> tap_monitor;
+  /// Requests that were dropped because they would have bypassed a rule of the host.
+  std::uint64_t rule_drop_count = 0;
 };
 
 /// A VmDevice on a Linux interface, with the fast path as its other forwarder.
@@ -67,6 +69,8 @@ class InterfaceDevice final : public VmDevice {
   bool has_same_port() override;
 
  private:
+  bool would_bypass_rules() const;
+
   InterfaceContext& context_;
   VmId vm_id_;
   bool is_own_tap_;

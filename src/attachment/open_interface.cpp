@@ -182,6 +182,9 @@ std::pair<Binding, std::unique_ptr<EthernetPort>> import_port(const proto::Vm& v
   if (getsockname(state.packet_descriptor(), reinterpret_cast<sockaddr*>(&address), &size) == 0) {
     binding.port_index = address.sll_ifindex;
   }
+  if (binding.port_index != binding.interface_index) {
+    binding.applied_rules = fastpath::kAllRuleKinds;  // The first pass checks the gateway port.
+  }
   MacAddress mac_address{};
   state.vm_mac_address().copy(reinterpret_cast<char*>(mac_address.data()), mac_address.size());
   return {binding, std::make_unique<EthernetPort>(duplicate_descriptor(state.packet_descriptor()),

@@ -75,6 +75,13 @@ constexpr fastpath::RuleKinds get_applied_rules(InterfaceType type, PacketPath p
   return kinds;
 }
 
+/// Returns the rules that the agent's socket on a VM's own interface passes.
+constexpr fastpath::RuleKinds get_socket_rules(bool is_bridge_port) {
+  using namespace fastpath;
+  return kEgressRules | kIfbRedirects |
+         (is_bridge_port ? kForwardingRules : kIngressFilters | kDeviceChains);
+}
+
 /// Fails if no path applies all of `policy` to the interface `name`.
 inline Status check_policy(InterfaceType type, const InterfacePolicy& policy,
                            std::string_view name) {

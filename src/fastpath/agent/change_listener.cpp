@@ -52,7 +52,8 @@ Result<std::unique_ptr<ChangeListener>> ChangeListener::start(
   BLOCKNAT_ASSIGN_OR_RETURN(programs,
                             BpfObject::load(kObjectFile, {},
                                             {{"guest_watches", maps.guest_watches.get_descriptor()},
-                                             {"host_watch", maps.host_watch.get_descriptor()}}));
+                                             {"host_watch", maps.host_watch.get_descriptor()},
+                                             {"settings_map", maps.settings.get_descriptor()}}));
   std::unique_ptr<ChangeListener> listener(new ChangeListener());
   listener->maps_ = std::move(maps);
   for (const Source& source : kSources) {

@@ -23,6 +23,7 @@ struct WatchMaps {
 
   BpfMap guest_watches;
   BpfMap host_watch;
+  BpfMap settings;
 };
 
 /// Netlink sockets whose filters stop a VM's fast path at each change that may concern it, before

@@ -60,7 +60,7 @@ Result<FileDescriptor> attach_to_tracepoint(int program_descriptor, const char* 
 
 GuestWatcher::GuestWatcher(PinDirectory pins, const AgentMapSet& maps)
     : pins_(std::move(pins)),
-      maps_{maps.guest_watches, maps.host_watch},
+      maps_{maps.guest_watches, maps.host_watch, maps.settings},
       watches_(maps_.get_watches()) {
   maps_.disarm_unless_observed();  // The packet thread trusts the watches of inherited ports.
 }
@@ -168,7 +168,7 @@ std::uint32_t GuestWatcher::confirm_guest(const Link& link, const Link* own_tap,
                                           std::uint64_t device_id, RuleKinds rule_kinds) {
   const std::uint32_t watch_index = ensure_watch(link.index);
   store_rule_kinds(maps_.get_host().rule_states[watch_index], previous_rule_states_[watch_index],
-                   rule_kinds);
+                   rule_kinds, /*was_agent_absent=*/checked_watches_.insert(watch_index).second);
   std::uint64_t& shared_id = watches_[watch_index].device_id;
   // Linux announces nothing about a link that is down, so a TAP's watch would outlast a close.
   if (const std::uint64_t current_id = flow::load_shared(shared_id);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "fastpath/agent/agent_map_set.h"
 #include "fastpath/agent/change_listener.h"
@@ -24,7 +25,8 @@ namespace blocknat::fastpath {
 ///
 /// A ChangeListener watches the close of a TAP, the peer of a veth, and the host's rules.
 ///
-/// Only has_guest and open_write_gate may be called from a second thread. The others may block.
+/// Only the const methods and open_write_gate may be called from a second thread. The others may
+/// block.
 class GuestWatcher {
  public:
   GuestWatcher(PinDirectory pins, const AgentMapSet& maps);
@@ -55,6 +57,11 @@ class GuestWatcher {
   bool has_guest(std::uint32_t watch_index, std::uint64_t device_id) const {
     return flow::load_shared(watches_[watch_index].device_id) == device_id;
   }
+  /// See fastpath::get_enforced_rules.
+  RuleKinds get_enforced_rules(std::uint32_t watch_index) const {
+    return fastpath::get_enforced_rules(
+        flow::load_shared(maps_.get_host().rule_states[watch_index]));
+  }
   /// Returns a gate that closes when the guest with `device_id` leaves, or null if has_guest is
   /// false. Before it reopens a gate, it calls `finish_writes`, which must end every use of it.
   const WriteGate* open_write_gate(std::uint32_t watch_index, std::uint64_t device_id,
@@ -73,6 +80,8 @@ class GuestWatcher {
   Result<std::unique_ptr<ChangeListener>> listener_ = make_error("the listener has not started");
   /// Each watch's RuleState at its last arm_watch, by the watch's index.
   std::map<std::uint32_t, RuleState> previous_rule_states_;
+  /// The watches whose rules this process has stored.
+  std::set<std::uint32_t> checked_watches_;
   /// Empty until ensure_programs.
   std::optional<Result<BpfObject>> programs_;
   FileDescriptor arming_link_;

@@ -15,6 +15,7 @@ using namespace blocknat::fastpath;
 
 BLOCKNAT_SHARED_MAP(guest_watches, uint32_t, GuestWatch);
 BLOCKNAT_SHARED_MAP(host_watch, uint32_t, HostWatch);
+BLOCKNAT_SHARED_MAP(settings_map, uint32_t, AgentSettings);
 
 namespace {
 
@@ -93,7 +94,10 @@ uint32_t apply_change(Function get_effect) {
     }
     const Effect effect = get_effect(host->interfaces[index], host->rule_states[index]);
     if (effect.new_rules != 0) {
-      add_rule_kinds(host->rule_states[index], effect.new_rules);
+      const uint64_t time_ns = call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
+      const AgentSettings* settings = find_element(settings_map, 0);
+      add_rule_kinds(host->rule_states[index], effect.new_rules,
+                     settings == nullptr || is_agent_absent(*host, *settings, time_ns));
       accepted_size = sizeof(nlmsghdr);
     }
     if (GuestWatch* watch =

@@ -19,10 +19,17 @@ inline constexpr RuleKinds kSwitchRules = 0x20;
 inline constexpr RuleKinds kIfbRedirects = 0x40;
 inline constexpr RuleKinds kAllRuleKinds = 0x7f;
 
-/// The low byte has the RuleKinds that an interface may have. The other bytes count the changes, so
-/// that a compare-and-swap fails if one follows the query whose result it stores.
+/// The first byte has the RuleKinds that an interface may have. The second has those of them that
+/// appeared while the agent was absent. The others count the changes, so that a compare-and-swap
+/// fails if one follows the query whose result it stores.
 using RuleState = uint32_t;
-inline constexpr RuleState kRuleChangeUnit = 0x100;
+inline constexpr RuleState kRuleChangeUnit = 0x10000;
+
+/// Returns the rules that stop a VM in user space too, until its path applies them. A running agent
+/// instead forwards while it changes the path, which only delays a new rule.
+constexpr RuleKinds get_enforced_rules(RuleState state) {
+  return state >> 8U;
+}
 
 /// The names of the agent's nftables tables: in the bridge and netdev families, and in ip.
 inline constexpr char kLinkTableName[] = "blocknat";
@@ -74,16 +81,26 @@ inline bool may_forward(const HostWatch& host, uint64_t vm_index, uint64_t watch
           ~flow::load_shared(host.applied_rules[vm_index % kMaxVmCount]) & kAllRuleKinds) == 0;
 }
 
+/// `time_ns` is on CLOCK_MONOTONIC.
+inline bool is_agent_absent(const HostWatch& host, const AgentSettings& settings,
+                            uint64_t time_ns) {
+  const uint32_t word = flow::load_shared(host.listeners.words[uint32_t(Listener::Agent)]);
+  return (word & kThreadIdMask) == 0 || time_ns > flow::load_shared(settings.daemon_deadline_ns);
+}
+
 /// Makes a RuleState include `kinds`, also if a query is in progress.
-inline void add_rule_kinds(RuleState& state, RuleKinds kinds) {
+inline void add_rule_kinds(RuleState& state, RuleKinds kinds, bool is_agent_absent) {
   flow::add_shared(state, kRuleChangeUnit);
-  __sync_fetch_and_or(&state, RuleState{kinds});
+  __sync_fetch_and_or(&state, (is_agent_absent ? RuleState{kinds} << 8U : 0) | kinds);
 }
 
 /// Stores the `kinds` that a query has found. `previous_state` was loaded before that query.
-inline void store_rule_kinds(RuleState& state, RuleState previous_state, RuleKinds kinds) {
-  if (!flow::replace_shared(state, previous_state, (previous_state & -kRuleChangeUnit) | kinds)) {
-    __sync_fetch_and_or(&state, RuleState{kinds});
+inline void store_rule_kinds(RuleState& state, RuleState previous_state, RuleKinds kinds,
+                             bool was_agent_absent) {
+  const RuleState enforced = was_agent_absent ? kinds : kinds & get_enforced_rules(previous_state);
+  const RuleState bits = enforced << 8U | kinds;
+  if (!flow::replace_shared(state, previous_state, (previous_state & -kRuleChangeUnit) | bits)) {
+    __sync_fetch_and_or(&state, bits);
   }
 }
 

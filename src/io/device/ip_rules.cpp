@@ -86,6 +86,17 @@ bool may_restrict(const Expression& expression) {
   return std::ranges::count(kConditions, name) == 0;
 }
 
+bool uses_conntrack(const Expression& expression) {
+  static_assert(int{NFTA_MATCH_NAME} == NFTA_TARGET_NAME);
+  const std::string name = expression.name == "match" || expression.name == "target"
+                               ? read_string(expression.find(NFTA_MATCH_NAME))
+                               : expression.name;
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"ct", "masq", "nat", "redir", "state", "synproxy", "CONNMARK", "CT", "DNAT", "MASQUERADE",
+       "NETMAP", "REDIRECT", "SNAT", "SYNPROXY"});
+  return name.starts_with("conn") || std::ranges::count(kNames, name) != 0;
+}
+
 /// A table that cannot be read counts as having such a rule.
 bool has_forwarding_rules(int socket, const std::string& table_name) {
   ipt_getinfo info{};
@@ -138,6 +149,7 @@ IpRule parse_ip_rule(const nlmsghdr* message) {
       rule.next_chain_name = read_string(find_verdict(expression).find(NFTA_VERDICT_CHAIN));
     }
     rule.may_restrict |= may_restrict(expression);
+    rule.uses_conntrack |= uses_conntrack(expression);
     previous = std::move(expression);
   }
   return rule;

@@ -34,6 +34,8 @@ struct IpRule {
   bool may_restrict = false;
   /// The chain of its `jump` or `goto`, or empty.
   std::string next_chain_name;
+  /// It makes the host track connections.
+  bool uses_conntrack = false;
 
   bool operator==(const IpRule&) const = default;
 };

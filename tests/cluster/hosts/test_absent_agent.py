@@ -31,6 +31,7 @@ def stop_agent(cluster, agent_state):
         yield
     finally:
         cluster.run_cli("dev", AGENT_FAULTS[agent_state][1], "host-0")
+        cluster.wait_for_listener("host-0", int(cluster.get_nodes()["host-0"]["metrics"].rpartition(":")[2]))
 
 
 def list_guards(cluster):
@@ -80,6 +81,22 @@ def test_rule_applies_once_its_command_has_returned(cluster, create_vm, agent_st
     assert_kernel_forwards(cluster, allowed)
     assert not passes(denied)
     assert allowed.public_endpoint == public_endpoint
+
+
+@pytest.mark.parametrize("agent_state", AGENT_FAULTS)
+def test_rule_stays_in_force_until_the_returning_agent_has_changed_the_path(cluster, create_vm, agent_state):
+    vm = create_vm("br0")
+    flow = open_kernel_flow(cluster, vm)
+    vm.run_on_host("ip link set br0 type bridge stp_state 1")  # A new port then waits for 30 s.
+
+    with pause_guard(cluster), stop_agent(cluster, agent_state):
+        # The kernel program answers ARP once the agent is late.
+        wait_until(lambda: cluster.run_in(vm.name, "ip", "neigh", "flush", "all") and flow.passes_request())
+        vm.run_on_host(RULES["ebtables-request"][1], port=flow.server_port)
+        assert not flow.passes_request()
+    create_vm()  # This waits for a pass.
+
+    assert not flow.passes_request()
 
 
 @pytest.mark.parametrize("agent_state", AGENT_FAULTS)

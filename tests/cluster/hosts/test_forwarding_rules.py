@@ -5,6 +5,7 @@ import re
 import socket
 
 import pytest
+from scapy.layers.inet import IP, UDP, fragment
 
 from attachments import UdpFlow, get_link, receive_token, run_ip_commands, wait_for_guest
 from dev_cluster import wait_until
@@ -96,6 +97,31 @@ def test_vms_with_one_address_get_only_their_own_replies(cluster, create_vm):
     finally:
         cluster.run_cli("dev", "resume", "host-0")
     wait_until(flow.passes_both)
+
+
+def test_connection_tracking_joins_no_fragments_of_vms_with_one_address(cluster, create_vm):
+    cluster.run_in("host-0", "sh", "-ec", STATEFUL_RULESET.format())
+    vm = create_vm()
+    neighbor = create_vm(address=vm.address, gateway="lab")
+    flow = UdpFlow.open(cluster, vm.name)
+    datagram = IP(src=vm.address, dst=SERVER_ADDRESS, id=7) / UDP(
+        sport=flow.client.getsockname()[1], dport=flow.server_port) / bytes(80)
+    head, tail = fragment(datagram, 48)
+
+    for sender, packet in (vm, head), (neighbor, tail), (vm, tail):
+        with cluster.create_socket(sender.name, socket.SOCK_RAW, socket.IPPROTO_RAW) as raw_socket:
+            raw_socket.sendto(bytes(packet), (SERVER_ADDRESS, 0))
+        wait_for_guest(cluster, sender.name)
+
+    assert receive_token(flow.server, bytes(80), timeout=10) == flow.public_endpoint
+
+
+def test_vm_with_an_address_of_the_host_is_refused(cluster, create_vm):
+    vm = create_vm()
+
+    vm.run_on_host("ip address add {address} dev br0; iptables -A FORWARD -i {interface}")
+
+    wait_until(lambda: "which it uses itself" in cluster.run_cli("diagnose", "vm", vm.name, check=False).stdout)
 
 
 @pytest.mark.parametrize("removal", ["nft flush ruleset", "ip rule flush priority 99"])

@@ -1,6 +1,7 @@
 """Fixtures and commands for tests of a hypervisor's own firewall rules."""
 
 import itertools
+import operator
 
 import pytest
 
@@ -122,7 +123,7 @@ def assert_kernel_forwards(cluster, flow):
 
     def is_in_kernel():
         initial_counts = read_counts()
-        return flow.passes_both() and all(map(float.__gt__, read_counts(), initial_counts))
+        return flow.passes_both() and all(map(operator.gt, read_counts(), initial_counts))
 
     if cluster.has_fast_path:
         wait_until(is_in_kernel)
