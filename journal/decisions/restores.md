@@ -44,6 +44,9 @@ The quarantine is `reuse_delay`, since the probation protects UDP. A new address
 (N212). After a quorum read, one that the replaced state never used needs no probation (O23). Without one, it needs the
 probation however late it is added, because nobody listens on an address that is not declared.
 
+The replaced state's long holds can take 10 MB, too much for each report or for one entry. The verification names one border and an
+index in the log, so that border sends 2,048 at a time, and a new leader continues the copy.
+
 Two more gaps appeared on the way. A backup without addresses had no block to fence, so a new address was leased at once. And a
 backup from before `egress: direct` skipped the wait for the egress permits.
 
@@ -61,6 +64,6 @@ the members as known at the request (N100), no quorum of borders, and no timeout
 
 ## What remains
 
-A border or a timeout above 10 minutes that was added while over a third of the borders heard nothing is known only to the controllers.
+A border, a long hold or a timeout above 10 minutes that was added while over a third of the borders heard nothing is known only to the controllers.
 If they all lose it, the restore misses it. Publishing such a change only once the borders have it would close that, but would stop every
 grant while those borders are down. A leader or border of 0.2.0 ignores the new fields: the former behaves as before, and the latter counts as empty.

@@ -449,8 +449,8 @@ void BorderCore::send_report(MonotonicTime current_time) {
   *report.mutable_applied_revision() = to_proto(replica_.get_revision());
   *report.mutable_durable_revision() = to_proto(get_durable_revision());
   *report.mutable_agent_revision() = to_proto(agent_revision_);
-  if (const proto::StateSummary* replaced_state = replica_.find_replaced_state()) {
-    *report.mutable_replaced_state() = *replaced_state;
+  if (auto replaced_state = replica_.describe_replaced_state(config_.boot_id)) {
+    *report.mutable_replaced_state() = std::move(*replaced_state);
   }
   report.set_underlay_address(config_.underlay_address.get_value());
   report.set_has_full_state(get_state().has_full_scope());

@@ -90,11 +90,8 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
       return apply_transitions(record.quarantine(), BlockState::Quarantined, changes);
     case proto::LogRecord::kBorderMembership:
       border_membership_ = record.border_membership();
-      if (record.has_inheritance()) {
-        apply_inheritance(record.inheritance());
-      }
       output.borders_changed = true;
-      return {};
+      return record.has_inheritance() ? apply_inheritance(record.inheritance()) : Status();
     case proto::LogRecord::kWitnessMarker:
       witness_marker_ = record.witness_marker();
       return {};
@@ -318,7 +315,7 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   changes.reloaded = true;
 }
 
-void ClusterState::apply_inheritance(const proto::Inheritance& inheritance) {
+Status ClusterState::apply_inheritance(const proto::Inheritance& inheritance) {
   leases_.inherit_probations(inheritance.probations());
   if (inheritance.are_addresses_bound()) {
     witness_marker_.set_keeps_addresses_bound(true);
@@ -332,6 +329,7 @@ void ClusterState::apply_inheritance(const proto::Inheritance& inheritance) {
     }
   }
   encoded_resources_.reset();
+  return long_holds_.add_holds(inheritance.long_holds(), to_milliseconds(long_holds_.get_clock()));
 }
 
 Status ClusterState::change_block_state(BlockKey key, BlockState state, StateChanges* changes,

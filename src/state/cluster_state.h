@@ -139,7 +139,7 @@ class ClusterState {
   Status apply_grant(const proto::Grant& grant, StateChanges* changes);
   Status apply_transitions(const proto::BlockList& blocks, BlockState state, StateChanges* changes);
   void apply_revoke_all(const proto::RevokeAll& revoke_all, StateChanges& changes);
-  void apply_inheritance(const proto::Inheritance& inheritance);
+  Status apply_inheritance(const proto::Inheritance& inheritance);
   Status change_block_state(BlockKey key, BlockState state, StateChanges* changes,
                             bool needs_probation = false);
   /// Adds the block's transition to `changes`, which may be null. The default `previous_state` is

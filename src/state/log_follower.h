@@ -26,16 +26,19 @@ class LogFollower {
 
   /// States whether the present state may count as StateSummary.is_confirmed. Initially it may not.
   void set_confirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
-  /// Returns BorderReport.replaced_state, or null.
-  const proto::StateSummary* find_replaced_state() const;
+  /// Returns BorderReport.replaced_state for the border with `boot_id`, if there is one.
+  std::optional<proto::StateSummary> describe_replaced_state(std::uint64_t boot_id) const;
 
  private:
   /// Must precede each RevokeAll that reaches `state_`.
   void save_replaced_state();
+  /// Frees the replaced state once no leader needs it.
+  void release_replaced_state();
 
   ClusterState state_;
   bool is_confirmed_ = false;
   std::optional<proto::StateSummary> replaced_state_;
+  LongHoldMessages replaced_holds_;
 };
 
 }  // namespace blocknat

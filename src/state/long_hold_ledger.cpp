@@ -90,9 +90,7 @@ void LongHoldLedger::export_snapshot(proto::Snapshot& snapshot) const {
   }
   proto::LongHoldSnapshot& output = *snapshot.mutable_long_holds();
   output.set_clock_ms(to_milliseconds(clock_));
-  for (const LongHold& hold : holds_.list_holds()) {
-    append_long_hold(hold, clock_, *output.mutable_holds());
-  }
+  export_holds(*output.mutable_holds());
   for (const auto& [host_id, batch_id] : batch_ids_) {
     proto::LongHoldBatchId& batch = *output.add_batch_ids();
     batch.set_host_id(host_id.get_value());
@@ -100,14 +98,26 @@ void LongHoldLedger::export_snapshot(proto::Snapshot& snapshot) const {
   }
 }
 
+void LongHoldLedger::export_holds(LongHoldMessages& messages) const {
+  for (const LongHold& hold : holds_.list_holds()) {
+    append_long_hold(hold, clock_, messages);
+  }
+}
+
 Status LongHoldLedger::apply_record(const proto::LongHoldRecord& record) {
-  BLOCKNAT_ASSIGN_OR_RETURN(holds, decode_long_holds(record.holds(), record.clock_ms()));
-  if (!record.has_batch()) {
-    clock_ = std::max<Duration>(clock_, static_cast<std::int64_t>(record.clock_ms()) * 1ms);
-    holds_.remove_expired_holds(clock_);
+  if (record.has_batch()) {
+    BLOCKNAT_RETURN_IF_ERROR(add_holds(record.holds(), record.clock_ms()));
+    batch_ids_[HostId(record.batch().host_id())] = record.batch().batch_id();
     return {};
   }
-  batch_ids_[HostId(record.batch().host_id())] = record.batch().batch_id();
+  BLOCKNAT_RETURN_IF_ERROR(decode_long_holds(record.holds(), record.clock_ms()));
+  clock_ = std::max<Duration>(clock_, static_cast<std::int64_t>(record.clock_ms()) * 1ms);
+  holds_.remove_expired_holds(clock_);
+  return {};
+}
+
+Status LongHoldLedger::add_holds(const LongHoldMessages& messages, std::uint64_t clock_ms) {
+  BLOCKNAT_ASSIGN_OR_RETURN(holds, decode_long_holds(messages, clock_ms));
   for (const LongHold& hold : holds) {
     const bool is_full = holds_.get_hold_count() >= kMaxRegionHoldCount &&
                          holds_.get_hold_count(hold.group_endpoint.address) >= kMaxAddressHoldCount;

@@ -33,6 +33,10 @@ class LongHoldLedger {
   void export_snapshot(proto::Snapshot& snapshot) const;
   /// Changes nothing if `record` is invalid.
   Status apply_record(const proto::LongHoldRecord& record);
+  /// Adds holds whose durations count from `clock_ms`. Changes nothing if one is invalid.
+  Status add_holds(const LongHoldMessages& messages, std::uint64_t clock_ms);
+  /// Appends every hold with its remaining duration.
+  void export_holds(LongHoldMessages& messages) const;
   void forget_host(HostId host_id) { batch_ids_.erase(host_id); }
 
   const LongHoldSet& get_holds() const { return holds_; }

@@ -15,7 +15,8 @@ inline constexpr Duration kUnknownHistoryProbation = 10min;
 /// Returns the revision of the state from which `state` has its border members.
 Revision get_membership_revision(const ClusterState& state);
 
-/// The probations of the result last as long as the flows and holds of `state` may.
+/// The probations of the result last as long as the flows and holds of `state` may. It has no
+/// long holds.
 proto::StateSummary summarize_state(const ClusterState& state);
 
 /// Gives every address of `leases`, and each one that is added later, kUnknownHistoryProbation.

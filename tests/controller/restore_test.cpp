@@ -67,6 +67,34 @@ class RestoreTest : public testing::Test, public TestRegion {
     ASSERT_TRUE(apply_request(request).has_value());
   }
 
+  /// Commits `count` long holds of host-0, 16 per block of 64 ports, and releases those blocks.
+  void add_long_holds(int count) {
+    ASSERT_TRUE(lease_blocks(0, count / 16, 10s));
+    proto::AgentReport& report = agents[0].report;
+    for (const auto& [lease_id, lease] : agents[0].view.get_leases()) {
+      for (std::uint8_t index = 1; index <= 16; ++index) {
+        append_long_hold(
+            {.group_endpoint = {kShopAddress, static_cast<std::uint16_t>(lease.first_port())},
+             .port_bits = 1,
+             .protocol = 17,
+             .remote = {Ipv4Address(198, 51, 100, index), 8000},
+             .end_time = 1h},
+            0s, *report.mutable_long_holds());
+      }
+    }
+    report.set_long_hold_batch_id(1);
+    run_for(1s);
+    report.clear_long_holds();
+    report.clear_long_hold_batch_id();
+    agents[0].release_all_leases();
+    run_for(1s);
+    ASSERT_EQ(count_long_holds(), count);
+  }
+
+  std::size_t count_long_holds() {
+    return get_leader().get_state().get_long_holds().get_holds().get_hold_count();
+  }
+
   bool wait_for_new_address(Duration timeout) {
     return run_until([&] { return get_leases().find_address(kNewAddress) != nullptr; }, timeout);
   }
@@ -226,6 +254,17 @@ TEST_F(RestoreTest, ForcedColdStartAfterAQuorumReadKeepsTheTimeouts) {
   EXPECT_EQ(lease_next_block(), kQuarantine);
 }
 
+TEST_F(RestoreTest, QuorumReadCountsWhileItsControllerStalls) {
+  ASSERT_TRUE(restore_backup(backup, /*controller_index=*/2));
+  set_controller_paused(2, true);
+  log.accepts_appends = false;
+  run_for(3s);
+  log.accepts_appends = true;
+  run_for(10s);
+
+  EXPECT_EQ(lease_next_block(), kQuarantine);
+}
+
 TEST_F(RestoreTest, QuorumReadOfAFailedRequestDoesNotCountLater) {
   ASSERT_TRUE(get_controller(1).prepare_override(/*is_current=*/true, nullptr));
   get_controller(1).cancel_override();
@@ -254,6 +293,42 @@ TEST_F(RestoreTest, FenceWaitsForEgressPermitsThatTheBackupDoesNotKnow) {
 
   EXPECT_GT(get_leases().get_fencing_count(), 0);
   EXPECT_TRUE(run_until([&] { return get_leases().get_fencing_count() == 0; }, 3s));
+}
+
+TEST_F(RestoreTest, KeepsTheLongHoldsOfTheBackup) {
+  add_long_holds(16);
+  backup = get_leader().get_state();
+  connect_borders({});
+  restore_without_quorum();
+
+  EXPECT_EQ(count_long_holds(), 16);
+}
+
+TEST_F(RestoreTest, QuorumReadKeepsTheLongHoldsThatTheBackupLacks) {
+  add_long_holds(16);
+  connect_borders({});
+  ASSERT_TRUE(restore_backup(backup));
+  run_for(3s);
+
+  EXPECT_EQ(count_long_holds(), 16);
+}
+
+TEST_F(RestoreTest, BordersGiveTheLongHoldsAlsoIfOneFailsWhileItSendsThem) {
+  add_long_holds(4000);
+  connect_borders({});
+  restore_without_quorum();
+  ASSERT_EQ(count_long_holds(), 0);
+  connect_borders({0, 1, 2, 3, 4});
+  ASSERT_TRUE(run_until([&] { return count_long_holds() != 0; }, 5s));
+  ASSERT_LT(count_long_holds(), 4000);
+  for (TestBorder& border : borders) {
+    border.is_connected =
+        border.report.boot_id() != get_membership().verification().hold_source_boot_id();
+  }
+
+  ASSERT_TRUE(run_until([&] { return !get_membership().has_verification(); }, 5s));
+  EXPECT_EQ(count_long_holds(), 4000);
+  EXPECT_GT(get_leader().get_state().get_long_holds().get_holds().get_first_end_time(), 59min);
 }
 
 TEST_F(RestoreTest, UnusedAddressNeedsNoProbationAfterAQuorumRead) {

@@ -374,9 +374,8 @@ void TestRegion::send_border_report(std::size_t index) {
   report.set_report_sequence(report.report_sequence() + 1);
   *report.mutable_node_version() = make_version(*this, border.name);
   *report.mutable_applied_revision() = to_proto(border.follower.get_revision());
-  const proto::StateSummary* replaced_state = border.follower.find_replaced_state();
   *report.mutable_replaced_state() =
-      replaced_state != nullptr ? *replaced_state : proto::StateSummary();
+      border.follower.describe_replaced_state(report.boot_id()).value_or(proto::StateSummary());
   if (border.syncs_disk) {
     *report.mutable_durable_revision() = report.applied_revision();
   }

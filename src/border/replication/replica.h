@@ -24,8 +24,9 @@ class Replica {
 
   const ClusterState& get_state() const { return follower_.get_state(); }
   const Revision& get_revision() const { return follower_.get_revision(); }
-  /// See BorderReport.replaced_state. May be null.
-  const proto::StateSummary* find_replaced_state() const { return follower_.find_replaced_state(); }
+  std::optional<proto::StateSummary> describe_replaced_state(std::uint64_t boot_id) const {
+    return follower_.describe_replaced_state(boot_id);
+  }
   const RecentLog& get_recent_log() const { return recent_log_; }
   /// Includes a promise that is not durable yet.
   std::uint64_t get_promised_epoch() const { return promised_epoch_; }

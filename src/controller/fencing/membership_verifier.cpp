@@ -61,6 +61,10 @@ std::vector<std::string> MembershipVerifier::list_lagging_members(
 }
 
 void MembershipVerifier::plan_verification(MonotonicTime current_time) {
+  if (const proto::BorderReport* report = find_hold_source(current_time)) {
+    copy_long_holds(*report);
+    return;
+  }
   // A lagging member may know of a longer timeout, or of a change just after the quorum read.
   if (const Evidence evidence = collect_evidence();
       evidence.has_quorum && list_lagging_members(evidence, current_time).empty()) {
@@ -68,12 +72,62 @@ void MembershipVerifier::plan_verification(MonotonicTime current_time) {
   }
 }
 
-Status MembershipVerifier::confirm_unlisted_down() {
+Status MembershipVerifier::confirm_unlisted_down(MonotonicTime current_time) {
   if (!is_verifying()) {
     return make_error("no restore or forced cold start is waiting for unlisted borders");
   }
+  if (find_hold_source(current_time) != nullptr) {
+    return make_error("a border is still sending its long holds; repeat the request");
+  }
   end_verification(collect_evidence());
   return {};
+}
+
+const proto::BorderReport* MembershipVerifier::find_hold_source(MonotonicTime current_time) const {
+  const proto::MembershipVerification& verification =
+      view_.get_state().get_border_membership().verification();
+  const auto get_rank = [&](const proto::BorderReport& report) {
+    return std::pair(from_proto(report.replaced_state().revision()).get_position(),
+                     report.boot_id() == verification.hold_source_boot_id());
+  };
+  const proto::BorderReport* source = nullptr;
+  for (const auto& [name, border] : view_.borders.get_records()) {
+    if (border.is_heard(current_time) &&
+        (source == nullptr || get_rank(*source) < get_rank(border.report))) {
+      source = &border.report;
+    }
+  }
+  if (source == nullptr || !from_proto(verification.source_revision())
+                                .is_before(from_proto(source->replaced_state().revision()))) {
+    return nullptr;
+  }
+  const std::uint64_t copied_count = source->boot_id() == verification.hold_source_boot_id()
+                                         ? verification.copied_hold_count()
+                                         : 0;
+  return copied_count < source->replaced_state().hold_count() ? source : nullptr;
+}
+
+void MembershipVerifier::copy_long_holds(const proto::BorderReport& report) {
+  proto::LogRecord record;
+  *record.mutable_border_membership() = view_.get_state().get_border_membership();
+  proto::MembershipVerification& verification =
+      *record.mutable_border_membership()->mutable_verification();
+  const LongHoldMessages& holds = report.replaced_state().inheritance().long_holds();
+  if (verification.hold_source_boot_id() != report.boot_id()) {
+    verification.set_hold_source_boot_id(report.boot_id());
+    verification.set_copied_hold_count(0);
+  } else if (!holds.empty() &&
+             report.replaced_state().first_hold_index() == verification.copied_hold_count()) {
+    verification.set_copied_hold_count(verification.copied_hold_count() + holds.size());
+    for (const proto::LongHold& hold : holds) {
+      if (decode_long_hold(hold)) {
+        *record.mutable_inheritance()->add_long_holds() = hold;
+      }
+    }
+  } else {
+    return;
+  }
+  builder_.stage_record(std::move(record));
 }
 
 proto::Inheritance MembershipVerifier::collect_inheritance() const {
@@ -117,6 +171,10 @@ void MembershipVerifier::end_verification(const Evidence& evidence) {
 }
 
 std::string MembershipVerifier::describe_wait(MonotonicTime current_time) const {
+  if (const proto::BorderReport* report = find_hold_source(current_time)) {
+    return fmt::format("every block is waiting for a border to send its {} long holds",
+                       report->replaced_state().hold_count());
+  }
   const Evidence evidence = collect_evidence();
   if (evidence.has_quorum) {
     return fmt::format("every block is waiting for {} to apply the restored state",

@@ -9,8 +9,8 @@
 
 namespace blocknat::controller {
 
-/// After a RevokeAll, learns the border members and the timeouts of the replaced history from the
-/// borders' previous states (S4).
+/// After a RevokeAll, learns the border members, timeouts and long holds of the replaced history
+/// from the borders' previous states (S4).
 ///
 /// A change of the members settles only when all but a third of the previous ones have it on disk.
 /// If two more than that third show no later change, there was none, even if one disk is old. The
@@ -26,7 +26,7 @@ class MembershipVerifier {
   /// Stages the end of the verification if the evidence suffices. Requires is_verifying().
   void plan_verification(MonotonicTime current_time);
   /// Takes the operator's word that no border runs beside the newest known members.
-  Status confirm_unlisted_down();
+  Status confirm_unlisted_down(MonotonicTime current_time);
 
   /// Returns what is missing, and what an operator can do. Requires is_verifying().
   std::string describe_wait(MonotonicTime current_time) const;
@@ -47,6 +47,11 @@ class MembershipVerifier {
                                                 MonotonicTime current_time) const;
   /// Returns what the borders' previous states have beyond the present one.
   proto::Inheritance collect_inheritance() const;
+  /// Returns the report of the heard border with the newest previous state, or null if its long
+  /// holds are known. The present source wins a tie.
+  const proto::BorderReport* find_hold_source(MonotonicTime current_time) const;
+  /// Stages the holds in `report` if they are the next ones, and the request for more.
+  void copy_long_holds(const proto::BorderReport& report);
   void end_verification(const Evidence& evidence);
 
   ClusterView view_;

@@ -24,6 +24,7 @@ bool has_epoch(const ClusterState& state, std::uint64_t epoch) {
 /// `is_current`.
 void inherit_state(const ClusterState& own_state, bool is_current, ClusterState& backup) {
   proto::StateSummary source = summarize_state(own_state);
+  own_state.get_long_holds().export_holds(*source.mutable_inheritance()->mutable_long_holds());
   if (source.membership().members().empty() ||
       (!is_current && from_proto(source.revision()).is_before(get_membership_revision(backup)))) {
     *source.mutable_membership() = backup.get_border_membership();
@@ -98,7 +99,10 @@ bool OverridePlanner::is_history_known(MonotonicTime current_time) const {
   const Revision* own_revision = find_override_revision(current_time);
   return (own_revision != nullptr && is_in_last_epoch(*own_revision)) ||
          std::ranges::any_of(peers_.get_peers(), [&](const Peer& peer) {
-           return peer.is_reachable(current_time) && peer.status.has_override_revision() &&
+           // The sender may be silent while it loads a large restored state.
+           return peer.message_time &&
+                  current_time - *peer.message_time < store::kOverrideLifetime &&
+                  peer.status.has_override_revision() &&
                   is_in_last_epoch(from_proto(peer.status.override_revision()));
          });
 }

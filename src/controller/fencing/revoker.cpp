@@ -68,7 +68,7 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
 Status Revoker::confirm_borders_down(const std::vector<std::string>& names,
                                      MonotonicTime current_time) {
   if (names.empty()) {
-    return verifier_.confirm_unlisted_down();
+    return verifier_.confirm_unlisted_down(current_time);
   }
   if (verifier_.is_verifying()) {
     return make_error("{}", verifier_.describe_wait(current_time));
