@@ -37,6 +37,17 @@ std::uint32_t count_unshared_ports(std::uint32_t live_count) {
   return std::min(live_count * 3 / 2 + live_count * live_count / kMaxCount, kMaxCount);
 }
 
+/// Returns the next count of live flows at which count_unshared_ports exceeds `port_count`, or the
+/// demand for them becomes urgent.
+std::int32_t compute_live_threshold(std::uint32_t live_count, std::uint32_t port_count) {
+  for (const std::uint32_t threshold : {port_count * 2 / 3, port_count * 8 / 9 + 1}) {
+    if (live_count <= threshold && port_count < flow::kUsedPortBitCount) {
+      return static_cast<std::int32_t>(threshold);
+    }
+  }
+  return INT32_MAX;
+}
+
 /// Returns the ports for a VM whose destinations have proved to share servers. Each collision adds
 /// some, so that a crawler's occasional one costs little.
 std::uint32_t count_collision_ports(double collision_count, const PortCensus& census,
@@ -160,14 +171,12 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
   constexpr std::uint32_t kMinEventAllowance = 4;
   event_allowance_ =
       std::max({kMinEventAllowance, free_count / 8, static_cast<std::uint32_t>(burst_count / 2)});
-  const std::uint32_t desired_port_count = desired_block_count_ * gateway.block_size;
-  live_threshold_ = pool.is_under_pressure || desired_port_count >= flow::kUsedPortBitCount ||
-                            census.live_count > desired_port_count * 3 / 4
+  live_threshold_ = pool.is_under_pressure
                         ? INT32_MAX
-                        : static_cast<std::int32_t>(desired_port_count * 3 / 4);
+                        : compute_live_threshold(census.live_count, open_port_count);
   const std::uint32_t urgent_port_count =
       std::max({census.busy_count + (burst_count < kMinBurstCount ? 0 : burst_headroom),
-                unshared_port_count * 8 / 9, collision_port_count});
+                std::min(unshared_port_count, census.live_count * 9 / 8), collision_port_count});
   VmDemand demand{
       .desired_block_count = desired_block_count_,
       .required_block_count = std::min(required_count, max_count),
