@@ -16,21 +16,14 @@ constexpr std::uint32_t kRemoteErrorsPerSecond = 1000;
 bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
   flow::Context context = tables_.make_context();
   read_packet<kInbound>(context, packet, parsed);
-  const auto& ip = view_header<Ipv4Header>(packet.data);
-  const bool has_expired = ip.ttl <= 1;
-  if ((has_expired || (packet.length > host_.options.vm_mtu && ip.has_dont_fragment())) &&
-      flow::find_flow<kInbound>(context, get_state()) &&
+  const flow::PacketCheck check =
+      flow::check_router_limits(LinearPacket(packet), host_.options.vm_mtu);
+  if (exceeds_router_limit(check) && flow::find_flow<kInbound>(context, get_state()) &&
       flow::is_forwarding(context.flow.control.state)) [[unlikely]] {
-    host_.count_drop(has_expired ? DropReason::TtlExpired : DropReason::MtuExceeded);
+    IcmpErrorFields error = count_router_error(host_, check, host_.options.vm_mtu);
+    error.source = parsed.destination.address;
     if (acquire_remote_error_token()) {
-      const Ipv4Address source = parsed.destination.address;
-      send_error_to_remote(
-          host_.sink, packet,
-          has_expired
-              ? IcmpErrorFields{.source = source, .type = IcmpType::TimeExceeded}
-              : IcmpErrorFields{.source = source,
-                                .code = kIcmpFragmentationNeeded,
-                                .next_hop_mtu = static_cast<std::uint16_t>(host_.options.vm_mtu)});
+      send_error_to_remote(host_.sink, packet, error);
     }
     return true;
   }
@@ -81,7 +74,8 @@ bool Vm::translate_verified_reply(flow::Context& context, Packet& packet,
     record_held_packet(context);
     return false;
   }
-  if (view_header<Ipv4Header>(packet.data).ttl <= 1) {
+  if (flow::check_router_limits(LinearPacket(packet), host_.options.vm_mtu) ==
+      flow::PacketCheck::TtlExpired) {
     host_.count_drop(DropReason::TtlExpired);
   } else {
     rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
