@@ -162,6 +162,7 @@ Status AgentDaemon::open_sockets(const proto::HandoverProcess* inherited_state) 
       tunnel,
       open_socket(tunnel_options, inherited_state ? inherited_state->tunnel_descriptor() : -1));
   tunnel_socket_ = std::move(tunnel);
+  host_drops_.set_baseline(tunnel_socket_->query_loss_count());
   BLOCKNAT_ASSIGN_OR_RETURN(sender,
                             TunnelSender::create(*tunnel_socket_, tunnel_options, send_workers_));
   tunnel_sender_ = std::move(sender);
@@ -358,6 +359,18 @@ void AgentDaemon::save_declaration(HostIndex host_index, const proto::HostConfig
 std::size_t AgentDaemon::discard_queued_packets() {
   return tunnel_socket_->discard_queued() + (link_socket_ ? link_socket_->discard_queued() : 0) +
          devices_.discard_queued();
+}
+
+void AgentDaemon::add_queue_drops(std::span<proto::VmUsage> usages, MonotonicTime current_time) {
+  host_drops_.sample_counter(
+      tunnel_socket_->query_loss_count() + core_->get_counters().drops[IngressDrop::Stalled],
+      current_time);
+  for (proto::VmUsage& usage : usages) {
+    devices_.add_drops(usage, current_time);
+    if (usage.created_flows() != 0) {
+      host_drops_.add_record("host_overload", current_time, usage);
+    }
+  }
 }
 
 void AgentDaemon::log_event(std::string_view message) {

@@ -102,6 +102,7 @@ class AgentDaemon final : private AgentEnvironment {
   std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const override {
     return devices_.find_undeclared_request_time(vm_id);
   }
+  void add_queue_drops(std::span<proto::VmUsage> usages, MonotonicTime current_time) override;
   bool is_opening_devices() const override { return devices_.is_opening_interfaces(); }
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override {
     devices_.queue_packet(vm_id, packet);
@@ -130,6 +131,8 @@ class AgentDaemon final : private AgentEnvironment {
   std::optional<HostFile> declaration_file_;
   std::optional<fastpath::AgentFastPath> fast_path_;
   attachment::DeviceManager devices_;
+  /// Of the tunnel socket, and of every queue after a stall.
+  attachment::DropSampler host_drops_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
   Timer core_timer_;

@@ -63,6 +63,8 @@ class HostNode final : public Node, agent::AgentEnvironment {
   void prepare_detach(VmId /*vm_id*/) override {}
   void exchange_resets(const proto::DiagnosticsRequest& /*request*/,
                        proto::DiagnosticsResponse& /*response*/) override {}
+  void add_queue_drops(std::span<proto::VmUsage> /*usages*/,
+                       MonotonicTime /*current_time*/) override {}
   bool is_opening_devices() const override { return false; }
   void flush_devices() override {}
   std::uint64_t query_tunnel_loss_count() const override { return 0; }

@@ -66,6 +66,8 @@ class DeviceBackend {
   virtual std::string get_device_error(VmId vm_id) const = 0;
   /// Returns when the guest last asked for its next hop from an address that is not declared.
   virtual std::optional<MonotonicTime> find_undeclared_request_time(VmId vm_id) const = 0;
+  /// Adds to each of `usages` the recent drops on its VM's interface and in the host's queues.
+  virtual void add_queue_drops(std::span<proto::VmUsage> usages, MonotonicTime current_time) = 0;
   /// Returns true until the interface of each attached VM has been opened or found unusable.
   virtual bool is_opening_devices() const = 0;
   /// Copies `packet`. It must leave no later than the next flush_devices.

@@ -93,6 +93,7 @@ std::vector<proto::VmUsage> list_vm_usage(const HostAgent& host, MonotonicTime c
     usages.back().set_attachment_error(
         host.get_services().environment.get_device_error(vm.config.id));
   }
+  host.get_services().environment.add_queue_drops(usages, current_time);
   return usages;
 }
 

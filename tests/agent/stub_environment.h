@@ -25,6 +25,8 @@ class StubEnvironment : public AgentEnvironment {
   void prepare_detach(VmId /*vm_id*/) override {}
   void exchange_resets(const proto::DiagnosticsRequest& /*request*/,
                        proto::DiagnosticsResponse& /*response*/) override {}
+  void add_queue_drops(std::span<proto::VmUsage> /*usages*/,
+                       MonotonicTime /*current_time*/) override {}
   bool is_opening_devices() const override { return false; }
   void send_to_device(VmId /*vm_id*/, std::span<const std::uint8_t> /*packet*/) override {}
   void flush_devices() override {}

@@ -44,13 +44,24 @@ void check_host_drops(const DiagnosisInput& input, Findings& findings) {
       {"unsupported_protocol",
        {"they were not TCP, UDP or ICMP echo",
         "Carry ESP, GRE and other protocols inside UDP, as IPsec NAT traversal does."}},
+      {"interface_overload",
+       {"the VM sent faster than the agent read",
+        "Limit the VM's rate, or see why its packets leave the fast path."}},
+      {"other_guest",
+       {"a new guest had the VM's address, or no controller had confirmed it",
+        "Give the VM a `guest_id`, and its guest one MAC address for `address`."}},
+      {"host_overload",
+       {"the agent of the VM's host was stalled, overloaded or flooded; they may be other VMs'",
+        "Check the host's CPU load and the agent's log."}},
       {"malformed_packet",
        {"they were malformed, or had a source route", "Capture the guest's packets to find them."}},
   };
   for (const auto& [reason, explanation] : kExplanations) {
     if (const auto entry = input.usage.drops().find(reason); entry != input.usage.drops().end()) {
       const proto::DropRecord& drops = entry->second;
-      findings.push_back({drops.last_age_ms() < kRecentDropMs, reason,
+      findings.push_back({drops.last_age_ms() < kRecentDropMs && reason != "host_overload" &&
+                              reason != "other_guest",
+                          reason,
                           fmt::format("{} packet(s) were dropped because {}. The last was {}s ago.",
                                       drops.count(), explanation.first, drops.last_age_ms() / 1000),
                           explanation.second});

@@ -2,7 +2,9 @@
 
 import contextlib
 import socket
+import time
 
+from attachments import wait_for_guest
 from dev_cluster import wait_until
 from tcp_pairs import SERVER_ADDRESS
 
@@ -37,6 +39,24 @@ def test_dropped_packets_are_attributed_to_their_vm(create_cluster, packet_path_
     assert "unsupported_protocol" not in list_findings(cluster, "vm-0")
     # This VM shares the public address of vm-0.
     assert "fragment_without_checksum" not in list_findings(cluster, "vm-1")
+
+
+def test_overflow_of_a_queue_is_attributed_to_its_vm(create_cluster):
+    cluster = create_cluster().start("--agent-argument=--fast-path=off")
+    client = cluster.create_socket("vm-0", socket.SOCK_DGRAM)
+    for vm_name in "vm-0", "vm-2":
+        wait_for_guest(cluster, vm_name)
+
+    cluster.run_cli("dev", "pause", "host-0")
+    for _ in range(30000):
+        with contextlib.suppress(BlockingIOError):
+            client.sendto(bytes(1000), socket.MSG_DONTWAIT, (SERVER_ADDRESS, 9))
+    time.sleep(1.5)  # After a stall of 1 s, the agent discards its queues.
+    cluster.run_cli("dev", "resume", "host-0")
+
+    assert wait_until(lambda: list_findings(cluster, "vm-0").get("interface_overload"))["severity"] == "error"
+    assert wait_until(lambda: list_findings(cluster, "vm-2").get("host_overload"))["severity"] == "warning"
+    assert "interface_overload" not in list_findings(cluster, "vm-2")
 
 
 def test_status_names_an_exhausted_gateway(cluster):
