@@ -221,7 +221,7 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
     if (saved_state.checkpoint) {
       memory_->record_resume_start();
     } else {
-      memory_->erase();
+      erase_memory_keeping_usage(*memory_, configuration_.data_directory, hosts.front().name);
     }
     BLOCKNAT_ASSIGN_OR_RETURN(store, memory_->open_table_store());
     hosts.front().table_store = store;
@@ -236,8 +236,8 @@ Status AgentDaemon::create_core(const proto::HandoverProcess* inherited_state) {
   core_.emplace(std::move(hosts), environment, *tunnel_sender_, link_socket_.get(),
                 get_monotonic_time());
   for (const auto& host : core_->get_hosts()) {
-    usage_recorders_.push_back(std::make_unique<UsageRecorder>(
-        loop_, *host, memory_ ? &memory_->get_regions() : nullptr, configuration_.data_directory));
+    usage_recorders_.push_back(std::make_unique<UsageRecorder>(loop_, *host, memory_.get(),
+                                                               configuration_.data_directory));
   }
   if (inherited_state != nullptr) {
     devices_.import_devices(*inherited_state);

@@ -59,7 +59,8 @@ Status erase_memory(const Configuration& configuration) {
   const Result<FileDescriptor> lock = HostLock::lock_directory(configuration.data_directory);
   BLOCKNAT_RETURN_IF_ERROR(lock);
   BLOCKNAT_ASSIGN_OR_RETURN(memory, AgentMemory::open(configuration.memory, -1));
-  memory->erase();
+  erase_memory_keeping_usage(*memory, configuration.data_directory,
+                             configuration.credentials.front().get_identity().name);
   return {};
 }
 

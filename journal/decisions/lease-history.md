@@ -69,6 +69,9 @@ it causes neither a gap nor a snapshot. Records wait up to 256 MiB, and snapshot
 segments are deleted only after a new one is durable. The cost is that memory, and that a disk which something else has
 filled is no longer freed by deleting history. The file format is unchanged.
 
+With 600,000 VMs of the longest names and 5 million leases, a snapshot was 277 MB, and the history had no gap. In one run
+on a loaded machine, its encoding took 0.4 s of the main thread, and a lookup 13 s, because it decodes whole snapshots.
+
 ## Old values and rollback
 
 Writing the previous version into each log record would double the size of a large apply. The previous version

@@ -51,6 +51,11 @@ void UsageLedger::record_sample(std::span<const VmTraffic> vms, const proto::Hos
     add_usage(increase, hour);
   }
   const UsageByGateway declared_gateways = list_declared_gateways(config);
+  // The gateways for which an hour without a sample needs a period.
+  UsageByGateway possible_gateways = declared_gateways;
+  for (const auto& [key, counts] : increase) {
+    possible_gateways[key];
+  }
   bool has_gap = false;
   if (proto::UsagePeriod* period = find_open_period(); period && period->hour() != hour) {
     has_gap = !increase.empty() && elapsed > kMaxSampleInterval;
@@ -61,14 +66,17 @@ void UsageLedger::record_sample(std::span<const VmTraffic> vms, const proto::Hos
                   hour - kUsageRetentionHours});
     close_period();
     for (std::int64_t skipped_hour = first_skipped_hour; skipped_hour < hour; ++skipped_hour) {
-      add_usage(declared_gateways, skipped_hour).set_has_gap(has_gap);
+      add_usage(possible_gateways, skipped_hour).set_has_gap(has_gap);
       close_period();
     }
   }
+  if (has_gap) {
+    add_usage(possible_gateways, hour).set_has_gap(true);
+  }
   if (declared_gateways.empty()) {
     close_period();  // The host may be switched off next.
-  } else if (proto::UsagePeriod& period = add_usage(declared_gateways, hour); has_gap) {
-    period.set_has_gap(true);
+  } else {
+    add_usage(declared_gateways, hour);
   }
 }
 

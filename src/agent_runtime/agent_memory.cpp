@@ -47,6 +47,9 @@ Result<std::unique_ptr<AgentMemory>> AgentMemory::open(const MemoryOptions& opti
   }
   memory->checkpoints_.emplace(*memory->regions_, get_checkpoint_prefix(options.owner_id));
   memory->flow_owners_.emplace(*memory->regions_, kFlowOwnersPrefix);
+  memory->usage_checkpoints_.emplace(
+      *memory->regions_,
+      fmt::format("usage-{}-{}-", flow::kLayoutVersion, fastpath::kMapLayoutVersion));
   return memory;
 }
 
@@ -137,16 +140,27 @@ void AgentMemory::save_flow_owners(const proto::FlowOwners& owners) {
 }
 
 // No checkpoint may remain without its tables, if the process is killed meanwhile.
-void AgentMemory::erase() {
-  checkpoints_->erase_checkpoints();
-  flow_owners_->erase_checkpoints();
-  for (const char* prefix : {kCheckpointPrefix, ""}) {
+void AgentMemory::erase(const std::function<void(nat::TableStore&)>& read_final_counters) {
+  const auto remove_regions = [this](const char* prefix) {
     for (const std::string& name : regions_->list_regions(prefix)) {
       regions_->remove_region(name);
     }
-  }
-  if (pins_ && !pins_->list_names(fastpath::AgentMapSet::kPinPrefix).empty()) {
+  };
+  checkpoints_->erase_checkpoints();
+  flow_owners_->erase_checkpoints();
+  remove_regions(kCheckpointPrefix);
+  const bool has_maps = pins_ && !pins_->list_names(fastpath::AgentMapSet::kPinPrefix).empty();
+  if (has_maps) {
     fastpath::detach_pinned_programs(*pins_);
+  }
+  if (read_final_counters && !usage_checkpoints_->get_checkpoint().empty() && open_table_store()) {
+    read_final_counters(*table_store_);
+    kernel_store_ = nullptr;
+    table_store_.reset();
+  }
+  usage_checkpoints_->erase_checkpoints();
+  remove_regions("");
+  if (pins_) {
     for (const std::string& name : pins_->list_names(fastpath::AgentMapSet::kPinPrefix)) {
       pins_->unpin_object(name);
     }

@@ -38,13 +38,14 @@ class AgentMemory {
   /// After a failure no owners remain, so a successor ends the flows that it cannot attribute.
   void save_flow_owners(const proto::FlowOwners& owners);
   /// Stops every predecessor's programs, and frees their tables. When it returns, no packet can
-  /// pass under their leases (S7). The table store must not be open.
-  void erase();
+  /// pass under their leases (S7). The table store must not be open. If there is a usage
+  /// checkpoint, `read_final_counters` gets the tables after their last packet.
+  void erase(const std::function<void(nat::TableStore&)>& read_final_counters = {});
   /// Call it once. The store lives as long as this object.
   Result<nat::TableStore*> open_table_store();
 
-  /// For further state that lasts as long as the tables: erase removes every region.
-  RegionStore& get_regions() { return *regions_; }
+  /// Keeps the state of a UsageLedger as long as the counters that it refers to.
+  CheckpointStore& get_usage_checkpoints() { return usage_checkpoints_.value(); }
   /// Both are null without BPF maps.
   const fastpath::PinDirectory* get_pins() const { return pins_ ? &*pins_ : nullptr; }
   fastpath::KernelTableStore* get_kernel_store() const { return kernel_store_; }
@@ -71,6 +72,7 @@ class AgentMemory {
   std::unique_ptr<RegionStore> regions_;
   std::optional<CheckpointStore> checkpoints_;
   std::optional<CheckpointStore> flow_owners_;
+  std::optional<CheckpointStore> usage_checkpoints_;
   std::unique_ptr<nat::TableStore> table_store_;
   fastpath::KernelTableStore* kernel_store_ = nullptr;
 };

@@ -7,25 +7,70 @@
 #include "io/time_namespace.h"
 
 namespace blocknat::agent {
+namespace {
 
-UsageRecorder::UsageRecorder(EventLoop& loop, HostAgent& host, RegionStore* regions,
+constexpr char kFileName[] = "usage";
+
+std::vector<VmTraffic> read_traffic(const std::vector<const flow::VmState*>& states) {
+  std::vector<VmTraffic> traffic;
+  for (const flow::VmState* state : states) {
+    nat::VmStatus vm;
+    nat::read_traffic_counters(*state, vm);
+    traffic.push_back({.state_id = state->hash_seed,
+                       .gateway_uid = state->gateway_id,
+                       .counts = {vm.created_flows, vm.outbound_bytes, vm.inbound_bytes,
+                                  vm.outbound_packets, vm.inbound_packets}});
+  }
+  return traffic;
+}
+
+bool load_state(const CheckpointStore& checkpoints, proto::UsageLedgerState& state) {
+  const std::string_view bytes = checkpoints.get_checkpoint();
+  return !bytes.empty() && state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+}
+
+UsageLedger::Time get_sample_time() {
+  return {get_unix_milliseconds(), get_boot_time()};
+}
+
+}  // namespace
+
+void erase_memory_keeping_usage(AgentMemory& memory, const std::filesystem::path& data_directory,
+                                const std::string& host_name) {
+  memory.erase([&](nat::TableStore& store) {
+    proto::UsageLedgerState state;
+    if (!load_state(memory.get_usage_checkpoints(), state)) {
+      return;
+    }
+    std::vector<const flow::VmState*> states;
+    for (const nat::VmIndex vm_index : store.list_vms()) {
+      states.push_back(store.find_state(vm_index));
+    }
+    UsageLedger ledger(host_name, generate_nonce(), std::move(state));
+    // A configuration without gateways makes the last period final.
+    ledger.record_sample(read_traffic(states), {}, get_sample_time());
+    EventLoop loop;
+    HostFile(loop, data_directory, kFileName, host_name).save_message(ledger.get_durable_state());
+  });
+}
+
+UsageRecorder::UsageRecorder(EventLoop& loop, HostAgent& host, AgentMemory* memory,
                              const std::filesystem::path& data_directory)
-    : host_(host), timer_(loop, [this] { handle_timeout(); }) {
-  std::string_view checkpoint;
-  if (regions != nullptr) {
-    checkpoint = memory_.emplace(*regions, "usage-1-").get_checkpoint();
-    file_.emplace(loop, data_directory, "usage", host.get_name());
+    : host_(host),
+      checkpoints_(memory != nullptr ? &memory->get_usage_checkpoints() : nullptr),
+      timer_(loop, [this] { handle_timeout(); }) {
+  if (memory != nullptr) {
+    file_.emplace(loop, data_directory, kFileName, host.get_name());
   }
   proto::UsageLedgerState state;
-  if (!checkpoint.empty() &&
-      state.ParseFromArray(checkpoint.data(), static_cast<int>(checkpoint.size()))) {
+  if (checkpoints_ != nullptr && load_state(*checkpoints_, state)) {
     ledger_.emplace(host.get_name(), generate_nonce(), std::move(state));
   } else {
     if (!file_ || !file_->load_message(state)) {
       state.Clear();
     }
     ledger_.emplace(host.get_name(), generate_nonce())
-        .restart_counting(std::move(state), list_traffic());
+        .restart_counting(std::move(state), read_traffic(host.get_translator().list_vm_states()));
   }
   host.get_translator().set_vm_destruction_handler([this] { record_sample(); });
   timer_.set_timeout(0s);
@@ -63,33 +108,22 @@ void UsageRecorder::stop_recording(bool can_kernel_forward) {
   save_to_disk();
 }
 
-std::vector<VmTraffic> UsageRecorder::list_traffic() const {
-  std::vector<VmTraffic> traffic;
-  host_.get_translator().visit_vm_counters([&](std::uint64_t state_id, const nat::VmStatus& vm) {
-    traffic.push_back({.state_id = state_id,
-                       .gateway_uid = vm.config.gateway_id.get_value(),
-                       .counts = {vm.created_flows, vm.outbound_bytes, vm.inbound_bytes,
-                                  vm.outbound_packets, vm.inbound_packets}});
-  });
-  return traffic;
-}
-
 void UsageRecorder::record_sample() {
-  ledger_->record_sample(list_traffic(), host_.get_view().get_config(),
-                         {get_unix_milliseconds(), get_boot_time()});
+  ledger_->record_sample(read_traffic(host_.get_translator().list_vm_states()),
+                         host_.get_view().get_config(), get_sample_time());
   save_to_memory();
 }
 
 void UsageRecorder::save_to_memory() {
-  if (!memory_) {
+  if (checkpoints_ == nullptr) {
     return;
   }
-  if (const Status status = memory_->save_checkpoint(ledger_->get_state().SerializeAsString());
+  if (const Status status = checkpoints_->save_checkpoint(ledger_->get_state().SerializeAsString());
       !status) {
     // From an older state, a successor would count the traffic of later periods again.
     spdlog::error("a restart of the agent will leave a gap in its usage: {}",
                   status.error().message);
-    memory_->erase_checkpoints();
+    checkpoints_->erase_checkpoints();
   }
 }
 

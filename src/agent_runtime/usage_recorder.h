@@ -4,10 +4,14 @@
 
 #include "agent/host_agent.h"
 #include "agent/usage_ledger.h"
-#include "agent_runtime/checkpoint_store.h"
+#include "agent_runtime/agent_memory.h"
 #include "agent_runtime/host_file.h"
 
 namespace blocknat::agent {
+
+/// Erases `memory`, after it has written the usage up to the last packet to disk.
+void erase_memory_keeping_usage(AgentMemory& memory, const std::filesystem::path& data_directory,
+                                const std::string& host_name);
 
 /// Samples one host's counters into a UsageLedger. It keeps the ledger in the agent's memory for a
 /// restart, and on disk for a reboot.
@@ -16,8 +20,8 @@ class UsageRecorder {
   /// A power loss costs this much traffic, plus the time of one write.
   static constexpr Duration kSampleInterval = 5s;
 
-  /// Create it before `host` is resumed. With null `regions`, the ledger ends with the process.
-  UsageRecorder(EventLoop& loop, HostAgent& host, RegionStore* regions,
+  /// Create it before `host` is resumed. With null `memory`, the ledger ends with the process.
+  UsageRecorder(EventLoop& loop, HostAgent& host, AgentMemory* memory,
                 const std::filesystem::path& data_directory);
   ~UsageRecorder();
 
@@ -30,14 +34,14 @@ class UsageRecorder {
   void stop_recording(bool can_kernel_forward);
 
  private:
-  std::vector<VmTraffic> list_traffic() const;
   void record_sample();
   void save_to_memory();
   void save_to_disk();
   void handle_timeout();
 
   HostAgent& host_;
-  std::optional<CheckpointStore> memory_;
+  /// Null without memory.
+  CheckpointStore* checkpoints_;
   std::optional<HostFile> file_;
   std::optional<UsageLedger> ledger_;
   bool is_report_due_ = true;

@@ -105,6 +105,9 @@ struct VmStatus {
   DropRecords drops;
 };
 
+/// Fills the created flows, packets and bytes of a new `status`.
+void read_traffic_counters(const flow::VmState& state, VmStatus& status);
+
 /// Each count is a total of active leases that the VM owns or has a slice of.
 struct VmDemand {
   VmId vm_id;

@@ -51,13 +51,14 @@ Vm& Translator::insert_vm(VmIndex vm_index, flow::VmState& state) {
   return *(vms_[vm_index] = std::make_unique<Vm>(host_, leases_, vm_index, state));
 }
 
-void Translator::visit_vm_counters(
-    const std::function<void(std::uint64_t state_id, const VmStatus&)>& visit) const {
+std::vector<const flow::VmState*> Translator::list_vm_states() const {
+  std::vector<const flow::VmState*> states;
   for (const std::unique_ptr<Vm>& vm : vms_) {
     if (vm != nullptr) {
-      visit(vm->get_tables().get_state().hash_seed, vm->get_status());
+      states.push_back(&vm->get_tables().get_state());
     }
   }
+  return states;
 }
 
 void Translator::destroy_vm(Vm& vm) {

@@ -155,9 +155,8 @@ class Translator {
   /// Linear in the number of VMs.
   TranslatorCounters get_counters() const;
   std::vector<VmStatus> list_vms() const;
-  /// Also visits the removed VMs that still have a VmState. `state_id` differs for each use of one.
-  void visit_vm_counters(
-      const std::function<void(std::uint64_t state_id, const VmStatus&)>& visit) const;
+  /// Includes the removed VMs that still have one.
+  std::vector<const flow::VmState*> list_vm_states() const;
   /// `handler` is called before a VmState is freed, and may only read.
   void set_vm_destruction_handler(std::function<void()> handler) {
     vm_destruction_handler_ = std::move(handler);

@@ -27,6 +27,18 @@ bool visit_records(std::span<const flow::Bucket> buckets, Visitor visit) {
 
 }  // namespace
 
+void read_traffic_counters(const flow::VmState& state, VmStatus& status) {
+  status.created_flows = flow::load_shared(state.created_count);
+  constexpr auto kOutbound = static_cast<std::size_t>(flow::Direction::Outbound);
+  constexpr auto kInbound = static_cast<std::size_t>(flow::Direction::Inbound);
+  for (const flow::TrafficCounters& lane : state.traffic) {
+    status.outbound_packets += flow::load_shared(lane.packets[kOutbound]);
+    status.outbound_bytes += flow::load_shared(lane.bytes[kOutbound]);
+    status.inbound_packets += flow::load_shared(lane.packets[kInbound]);
+    status.inbound_bytes += flow::load_shared(lane.bytes[kInbound]);
+  }
+}
+
 VmStatus Vm::get_status() const {
   const flow::VmState& state = get_state();
   const std::int64_t live_count = std::max(flow::load_shared(state.live_count), 0);
@@ -36,7 +48,6 @@ VmStatus Vm::get_status() const {
       .live_flow_count = static_cast<std::uint32_t>(live_count),
       .held_tuple_count = static_cast<std::uint32_t>(std::max<std::int64_t>(
           flow::load_shared(state.record_count) - live_count - sweep_result_.retained_count, 0)),
-      .created_flows = flow::load_shared(state.created_count),
       .idle_expired_flows = state.idle_expired_flows,
       .spoofed_packets = flow::load_shared(state.spoofed_packets),
       .last_refusal_reason = state.last_refusal_reason,
@@ -46,14 +57,7 @@ VmStatus Vm::get_status() const {
           std::min(MonotonicTime(Duration(state.last_refusal_ns)), host_.current_time),
       .drops = drops_};
   std::copy_n(state.refusals, status.refusals.values.size(), status.refusals.values.begin());
-  constexpr auto kOutbound = static_cast<std::size_t>(flow::Direction::Outbound);
-  constexpr auto kInbound = static_cast<std::size_t>(flow::Direction::Inbound);
-  for (const flow::TrafficCounters& lane : state.traffic) {
-    status.outbound_packets += flow::load_shared(lane.packets[kOutbound]);
-    status.outbound_bytes += flow::load_shared(lane.bytes[kOutbound]);
-    status.inbound_packets += flow::load_shared(lane.packets[kInbound]);
-    status.inbound_bytes += flow::load_shared(lane.bytes[kInbound]);
-  }
+  read_traffic_counters(state, status);
   return status;
 }
 

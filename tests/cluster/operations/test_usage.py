@@ -100,6 +100,20 @@ def test_traffic_is_counted_once_through_restarts_and_deletions(create_cluster, 
     wait_for_usage(cluster, client.get_expected_counts())
 
 
+def test_traffic_is_counted_when_the_agents_memory_is_erased(create_cluster, fast_path_mode, packet_path_arguments):
+    cluster = create_cluster().start("--hosts", 1, "--borders", 1, *packet_path_arguments)
+    client = DatagramClient(cluster, "vm-0")
+    client.exchange_datagrams(10)
+    cluster.run_cli("dev", "kill", "host-0")
+    if fast_path_mode == "on":
+        client.exchange_datagrams(20)
+
+    (cluster.directory / "dev-cluster/disks/host-0/agent.lock").unlink()
+    cluster.run_cli("dev", "start", "host-0")
+
+    wait_for_usage(cluster, client.get_expected_counts())
+
+
 def test_power_loss_during_an_outage_of_the_controllers_keeps_the_saved_traffic(create_cluster):
     cluster = create_cluster().start("--hosts", 1, "--borders", 1)
     client = DatagramClient(cluster, "vm-0")
