@@ -13,7 +13,7 @@ struct UsageQuery {
   std::int64_t end_hour = 0;
   /// Empty for all tenants.
   std::string tenant;
-  /// This hour has not ended, so all of its rows are incomplete.
+  /// All rows from this hour on are incomplete.
   std::int64_t current_hour = 0;
   /// The page ends with the hour in which it reaches this many rows.
   std::size_t row_limit = 0;

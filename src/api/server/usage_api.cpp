@@ -16,6 +16,9 @@ static_assert(kTrafficCounters.size() == UsageCounts().size());
 constexpr std::size_t kMaxConcurrentQueries = 16;
 constexpr std::size_t kMaxRowLimit = 10'000;
 constexpr std::int64_t kDefaultHourCount = 24;
+/// An hour counts as current for this long after its end: a period that opened in its last seconds
+/// may not have reached this controller.
+constexpr std::int64_t kReportDelayMs = 15'000;
 
 struct UsageRequest {
   usage::UsageQuery query;
@@ -62,13 +65,14 @@ UsageRequest parse_request(const Request& request, std::int64_t current_unix_ms)
   if (is_continuation) {
     start_hour = static_cast<std::int64_t>(request.get_integer("page_token", 0, INT32_MAX));
   }
+  const std::int64_t open_hour = (current_unix_ms - kReportDelayMs) / kMillisecondsPerHour;
   return {.query = {.start_hour = std::clamp<std::int64_t>(start_hour, 0, end_hour),
                     .end_hour = end_hour,
                     .tenant = parse_tenant(request),
-                    .current_hour = current_hour,
+                    .current_hour = open_hour,
                     .row_limit = request.get_integer("limit", kMaxRowLimit, kMaxRowLimit)},
           .has_start = from_unix_ms || to_unix_ms || is_continuation,
-          .is_open_ended = end_hour > current_hour};
+          .is_open_ended = end_hour > open_hour};
 }
 
 HttpResponse make_usage_response(const UsageRequest& request, const usage::UsagePage& page,

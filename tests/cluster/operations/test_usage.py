@@ -134,7 +134,8 @@ def test_ended_hour_is_complete_only_for_the_gateways_of_reporting_hosts(create_
     hour_end = int(time.time()) + 25
     cluster.environment["LD_PRELOAD"] = str(build_clock_library(tmp_path / "clock.so", -(hour_end % 3600)))
     cluster.start("--controllers", 1, "--hosts", 3, "--borders", 1)
-    # Both gateways have a VM on host-0, and only blog has one on host-2.
+    # The gateway blog keeps one VM, on host-2, whose leases outlast the test.
+    cluster.apply_manifest(settings={"host_timeout": "10m"}, delete=[{"kind": "vm", "name": "vm-2"}])
     clients = {"acme": DatagramClient(cluster, "vm-0"), "globex": DatagramClient(cluster, "vm-3")}
     for client in clients.values():
         client.exchange_datagrams(5)
@@ -153,6 +154,8 @@ def test_ended_hour_is_complete_only_for_the_gateways_of_reporting_hosts(create_
     assert [line.split()[-1] for line in cluster.run_cli("usage", *period).stdout.splitlines()] == [
         "COMPLETE", "yes", "no"]
     assert "no records before" in cluster.run_cli("usage", "--from", "48h").stderr
+    # The paused host reports nothing for the next hour, which must not look like one without traffic.
+    wait_until(lambda: any(row["hour"] > hour for row in cluster.get_json("usage", "--tenant", "globex")["usage"]), 60)
 
 
 def test_roles_and_invalid_requests(shared_cluster):
