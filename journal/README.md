@@ -79,6 +79,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [The oldest live release](decisions/oldest-live-release.md): 0.2.0; leases without an owner are revoked.
 - [Cores without I/O](decisions/cores-and-io.md): the daemons and the simulation drive the same classes.
 - [Deterministic simulation](decisions/deterministic-simulation.md): real cores in virtual time, checked by mutants.
+- [CI schedule](decisions/ci-schedule.md): cached lint, and stages that need no routing lock beside the exclusive tests.
 - [Local clusters](decisions/local-cluster.md): side by side, and nothing is left behind.
 - [Checking every packet](decisions/stand-in-checker.md): each packet carries its flow's identity.
 - [The simulator on devices](decisions/simulator-on-devices.md): how kernel time is charged to the right node.
