@@ -20,10 +20,12 @@ The reasons for the design, including what failed. A file describes the system a
 - [One flow table per VM](decisions/vm-flow-table.md): flat memory that the agent and its kernel program share.
 - [Flow and hold tables](decisions/flow-and-hold-tables.md): the first layout, which the shared table replaced.
 - [Bounded work per call](decisions/translator-stalls.md): growth and expiry are incremental, for set-up p99.
+- [Choosing a port](decisions/port-choice.md): one address per server, no shared port, and idle datagram flows as in Linux.
 - [TCP under loss](decisions/tcp-under-loss.md): model endpoints check that no flow ends earlier than documented.
 
 ### Holds
 
+- [DNS and ping during a probation](decisions/verified-flows.md): the agent delivers only a reply with its request's digest.
 - [Probation](decisions/probation.md): the next holder of a revoked block listens before it sends UDP or ICMP.
 
 ### Guests and host rules

@@ -287,6 +287,11 @@ TEST_F(OpeningTest, RefusesASynThatHasMetAStalePeerOnlyWhileTheDaemonIsDead) {
   EXPECT_FALSE(run_inbound(sent.lease_id, stale_answer));
   agent_->fast_path->set_daemon_deadline(get_monotonic_time());
   EXPECT_EQ(run_outbound(syn), sent);
+  const TunnelPacket reset = decapsulate_packet(run_inbound(sent.lease_id, stale_answer)->packet);
+  EXPECT_EQ(reset.lease_id, sent.lease_id);
+  EXPECT_EQ(reset.packet,
+            make_segment({parse_valid_packet(sent.bytes).source, kServer, 9'000'000, 0, kTcpRst}));
+  EXPECT_EQ(run_outbound(syn), sent);
 
   EXPECT_FALSE(run_inbound(sent.lease_id, stale_answer));
 
@@ -298,6 +303,26 @@ TEST_F(OpeningTest, RefusesASynThatHasMetAStalePeerOnlyWhileTheDaemonIsDead) {
   EXPECT_EQ(agent_->translator.get_counters().refusals[nat::RefusalReason::AgentDown], 1U);
   agent_->fast_path->set_daemon_deadline(get_monotonic_time() + 1h);
   EXPECT_EQ(run_outbound(syn), sent);
+}
+
+TEST_F(OpeningTest, ResetsNoStalePeerWithoutTheDaemonWhileFlowsShareAPort) {
+  start_agent();
+  const auto make_syn = [](std::uint16_t port, std::uint16_t server_port) {
+    return make_segment({{kVmAddress, port}, {kServer.address, server_port}, 1000, 0, kTcpSyn});
+  };
+  for (std::uint16_t port = 1; port <= kPortCount; ++port) {
+    agent_->send_from_vm(0, make_syn(port, 80));
+    agent_->run_timers();
+  }
+  agent_->fast_path->set_daemon_deadline(get_monotonic_time());
+  const Bytes syn = make_syn(1, kServer.port);
+  const SentPacket sent = run_outbound(syn).value();
+
+  EXPECT_FALSE(
+      run_inbound(sent.lease_id, make_segment({kServer, parse_valid_packet(sent.bytes).source,
+                                               5'000'000, 9'000'000, kTcpAck})));
+
+  EXPECT_FALSE(run_outbound(syn).value().lease_id.is_valid());
 }
 
 TEST_F(OpeningTest, ShiftsAConnectionOnARecentTupleInBothDirections) {

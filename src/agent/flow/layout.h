@@ -275,8 +275,9 @@ struct alignas(64) VmState {
   RefusalReason flow_limit_reason;
   /// How many of the epochs before `guest_epoch` may have flows that no sweep has ended yet.
   uint8_t unswept_epoch_count;
-  /// Release 0.2.0 may have left 0 or 1 here.
-  uint8_t reserved;
+  /// False only if each live flow has its own bit in used_ports.h. Release 0.2.0 may have left
+  /// either value, which the first sweep replaces.
+  bool may_share_ports;
   int32_t max_live_count;
   /// The limit on live flows to one destination, or 0.
   int32_t max_destination_count;

@@ -14,7 +14,9 @@ inline constexpr uint8_t kVmSentReset = 1;
 inline constexpr uint8_t kRemoteSentReset = 2;
 inline constexpr uint8_t kVmSentFin = 4;
 inline constexpr uint8_t kRemoteSentFin = 8;
-/// In state Opening: the peer still has another connection, and no daemon ran to reset it.
+/// In state Opening: the kernel program has reset another connection of the peer.
+inline constexpr uint8_t kHasResetStalePeer = kVmSentFin;
+/// In state Opening: the peer still has another connection, and only a daemon can resolve that.
 inline constexpr uint8_t kHasUnansweredStalePeer = kRemoteSentFin;
 inline constexpr uint8_t kHasWindowScale = 16;
 /// In state Opening: the peer's last connection on this tuple was with the same guest.

@@ -15,6 +15,8 @@ namespace blocknat::flow {
 
 inline constexpr uint32_t kUsedPortWordCount = kTrafficLaneCount * kUsedPortWordsPerLane;
 inline constexpr uint32_t kUsedPortBitCount = kUsedPortWordCount * 64;
+/// 1,024 ports have about 650 different bits. Near that many flows, a search would find none clear.
+inline constexpr int32_t kMaxTrackedFlowCount = 576;
 
 /// DNS and ICMP echoes identify each reply themselves.
 constexpr bool prefers_unused_port(const Key& key) {
@@ -37,7 +39,7 @@ auto& get_used_port_word(State& vm, uint32_t word_index) {
 /// Returns false if the VM has too many flows to give each its own port or bit.
 inline bool tracks_used_ports(const VmState& vm) {
   const int32_t live_count = load_shared(vm.live_count);
-  return live_count < static_cast<int32_t>(kUsedPortBitCount) &&
+  return live_count < kMaxTrackedFlowCount &&
          live_count < static_cast<int32_t>(load_shared(vm.tcp_port_count));
 }
 
@@ -48,9 +50,15 @@ inline bool is_port_used(const VmState& vm, const Key& public_key) {
 
 /// Call it for a flow that opens.
 inline void mark_port_used(VmState& vm, const Key& public_key) {
-  if (prefers_unused_port(public_key) && tracks_used_ports(vm)) {
-    const uint32_t index = get_used_port_index(public_key);
-    __sync_fetch_and_or(&get_used_port_word(vm, index / 64), uint64_t{1} << index % 64);
+  if (!prefers_unused_port(public_key)) {
+    return;
+  }
+  const uint32_t index = get_used_port_index(public_key);
+  const uint64_t bit = uint64_t{1} << index % 64;
+  if ((!tracks_used_ports(vm) ||
+       (__sync_fetch_and_or(&get_used_port_word(vm, index / 64), bit) & bit) != 0) &&
+      !load_shared(vm.may_share_ports)) {
+    store_shared(vm.may_share_ports, true);
   }
 }
 

@@ -30,19 +30,21 @@ void Recount::start_sweep() {
   // While flows move, one may be in both tables.
   found_tuple_counts_.assign(
       is_pending_ && !tables_.is_moving() ? tables_.get_current_buckets().size() : 0, 0);
-  counts_used_ports_ = std::cmp_less(initial_counters_.live_count, flow::kUsedPortBitCount);
+  counts_used_ports_ = initial_counters_.live_count < flow::kMaxTrackedFlowCount;
   found_port_words_ = {};
+  has_found_shared_port_ = false;
   for (std::uint32_t index = 0; index < flow::kUsedPortWordCount; ++index) {
     initial_port_words_[index] =
         flow::load_shared(flow::get_used_port_word(tables_.get_state(), index));
   }
 }
 
-void Recount::count_record(const flow::Flow& flow) {
+void Recount::add_record(const flow::Flow& flow) {
   const flow::Key key = flow.get_key(flow::Direction::Inbound);
   const bool is_live = flow::is_live(flow.control.state);
   if (is_live && counts_used_ports_ && flow::prefers_unused_port(key)) {
     const std::uint32_t index = flow::get_used_port_index(key);
+    has_found_shared_port_ |= (found_port_words_[index / 64] >> index % 64 & 1) != 0;
     found_port_words_[index / 64] |= std::uint64_t{1} << index % 64;
   }
   if (!found_tuple_counts_.empty()) {
@@ -56,6 +58,8 @@ void Recount::count_record(const flow::Flow& flow) {
 void Recount::finish_sweep() {
   if (counts_used_ports_) {
     correct_used_ports();
+  } else {
+    flow::store_shared(tables_.get_state().may_share_ports, true);
   }
   if (tables_.get_total_bucket_count() == 0 ||
       (!found_tuple_counts_.empty() && correct_counters())) {
@@ -71,6 +75,18 @@ void Recount::correct_used_ports() const {
       std::uint64_t& word = flow::get_used_port_word(tables_.get_state(), index);
       __sync_fetch_and_or(&word, found & ~initial);
       __sync_fetch_and_and(&word, found | ~initial);
+    }
+  }
+  // The sweep may have missed a flow that opened meanwhile, also just before the store.
+  flow::VmState& state = tables_.get_state();
+  const auto has_new_flow = [&] {
+    return flow::load_shared(state.created_count) != initial_counters_.created_count;
+  };
+  const bool was_set = flow::load_shared(state.may_share_ports);
+  if (has_found_shared_port_ || (was_set && !has_new_flow())) {
+    __atomic_store_n(&state.may_share_ports, has_found_shared_port_, __ATOMIC_SEQ_CST);
+    if (has_new_flow()) {
+      flow::store_shared(state.may_share_ports, true);
     }
   }
 }

@@ -20,7 +20,11 @@ class Recount {
   /// Returns true until a sweep during which nothing changed has confirmed the counters.
   bool is_pending() const { return is_pending_; }
   void start_sweep();
-  void count_record(const flow::Flow& flow);
+  void count_record(const flow::Flow& flow) {
+    if (is_pending_ || (counts_used_ports_ && flow::is_live(flow.control.state))) {
+      add_record(flow);
+    }
+  }
   void finish_sweep();
 
  private:
@@ -33,6 +37,7 @@ class Recount {
     bool operator==(const Counters&) const = default;
   };
 
+  void add_record(const flow::Flow& flow);
   Counters load_counters() const;
   void correct_used_ports() const;
   /// Returns true if the counters were right for certain.
@@ -41,6 +46,7 @@ class Recount {
   const FlowTables& tables_;
   bool is_pending_;
   bool counts_used_ports_ = false;
+  bool has_found_shared_port_ = false;
   PortWords initial_port_words_{};
   PortWords found_port_words_{};
   Counters initial_counters_;

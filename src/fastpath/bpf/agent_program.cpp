@@ -186,22 +186,49 @@ BLOCKNAT_BPF_FUNCTION int open_outbound(flow::Context* context) {
                                         : flow::OpenResult::NeedsPort);
 }
 
-/// Stands in for a dead daemon after track_inbound has returned StaleConnection. Returns 1 if the
-/// VM may reset that connection, because its flows each have a port. Otherwise it marks the flow;
-/// after a failure, the answer to the VM's next SYN tries again.
-BLOCKNAT_BPF_FUNCTION int handle_stale_peer(flow::Context* context) {
+enum class StalePeerAction : uint8_t { Pass, Deliver, Reset };
+
+/// Stands in for a dead daemon after track_inbound has returned StaleConnection, and returns a
+/// StalePeerAction. The peer's connection is reset once, if it cannot be a live one of the VM.
+/// Otherwise the flow is marked; after a failure, the answer to the VM's next SYN tries again.
+BLOCKNAT_BPF_FUNCTION int choose_stale_peer_action(flow::Context* context) {
   const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
   flow::Flow* record = vm != nullptr ? flow::find_record(*context, context->slot) : nullptr;
   if (record == nullptr || context->flow.control.state != flow::FlowState::Opening) {
-    return 0;
-  }
-  if (flow::may_see_stale_segment(context->flow.control) && flow::tracks_used_ports(*vm)) {
-    return 1;
+    return static_cast<int>(StalePeerAction::Pass);
   }
   flow::Control control = context->flow.control;
-  control.flags |= flow::kHasUnansweredStalePeer;
-  flow::commit_control(*context, *record, control);
-  return 0;
+  const bool may_be_live = flow::load_shared(vm->may_share_ports);
+  if (!may_be_live && flow::may_see_stale_segment(control)) {
+    return static_cast<int>(StalePeerAction::Deliver);
+  }
+  const bool sends_reset = !may_be_live && (control.flags & flow::kHasResetStalePeer) == 0;
+  control.flags |= sends_reset ? flow::kHasResetStalePeer : flow::kHasUnansweredStalePeer;
+  return static_cast<int>(flow::commit_control(*context, *record, control) && sends_reset
+                              ? StalePeerAction::Reset
+                              : StalePeerAction::Pass);
+}
+
+/// Answers the TCP segment in a tunnel data frame with a reset. Returns the verdict.
+BLOCKNAT_BPF_FUNCTION int reset_stale_peer(__sk_buff* buffer) {
+  const AgentSettings* settings = find_element(settings_map, 0);
+  const PacketState* state = find_element(packet_state, 0);
+  if (settings == nullptr || state == nullptr) {
+    return drop_packet();
+  }
+  const flow::Context& context = state->context;
+  const uint32_t flow_hash = context.segment.acknowledgment;
+  const TunnelRoute& route = select_border_route(*settings, flow_hash, context.time_ns);
+  // A change of the length discards the NIC's sum of the frame, which the reset would invalidate.
+  return route.next_hop.mtu != 0 && decapsulate(*buffer) &&
+                 call_helper<BPF_FUNC_skb_change_tail>(
+                     buffer, kEthernetHeaderSize + sizeof(ResetPacket) + 1, uint64_t{0}) == 0 &&
+                 replace_with_refusal(buffer, 1) != 0 &&
+                 encapsulate(*buffer, sizeof(ResetPacket), settings->underlay_address, route,
+                             flow_hash,
+                             tunnel::make_data_header(settings->host_id, context.lease_id))
+             ? send_to_next_hop(*buffer, route.next_hop)
+             : drop_packet();
 }
 
 namespace {
@@ -493,11 +520,17 @@ int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_i
     return handle_failed_check(check);
   }
   if (const auto verdict = static_cast<flow::Verdict>(track_inbound(&state.context));
-      verdict != flow::Verdict::Forward &&
-      (verdict != flow::Verdict::StaleConnection || !is_daemon_dead(settings, state) ||
-       handle_stale_peer(&state.context) == 0)) {
-    return verdict == flow::Verdict::NoFlow ? kNoFlow
-                                            : pass_to_daemon(SlowPathReason::FlowMismatch);
+      verdict != flow::Verdict::Forward) {
+    if (verdict == flow::Verdict::NoFlow) {
+      return kNoFlow;
+    }
+    const auto action = verdict == flow::Verdict::StaleConnection && is_daemon_dead(settings, state)
+                            ? static_cast<StalePeerAction>(choose_stale_peer_action(&state.context))
+                            : StalePeerAction::Pass;
+    if (action != StalePeerAction::Deliver) {
+      return action == StalePeerAction::Reset ? reset_stale_peer(&buffer)
+                                              : pass_to_daemon(SlowPathReason::FlowMismatch);
+    }
   }
   if (!is_port_unchanged(*port, state)) {
     return handle_changed_port(state);

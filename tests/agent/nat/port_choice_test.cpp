@@ -78,7 +78,9 @@ TEST_F(PortChoiceTest, SweepRemembersAPortThatKeepsOneOfTwoFlows) {
   for (Connection& connection : connections) {
     close_connection(connection);
   }
+  EXPECT_TRUE(store->find_state(vm)->may_share_ports);
   advance_time(kSweepDelay);
+  EXPECT_FALSE(store->find_state(vm)->may_share_ports);
   for (int index = 0; index < 63; ++index) {
     ASSERT_NE(connect_to(get_frontend(2)).public_endpoint, endpoint);
   }
