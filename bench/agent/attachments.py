@@ -20,9 +20,10 @@ BRIDGE = "ip link add br{index} up type bridge; ip link set vnet{index} master b
 QDISC = "tc qdisc add dev vnet{index} root pfifo;"
 CHAIN = "nft 'table netdev guard{index} {{ chain filter {{ type filter hook ingress device vnet{index} priority 0;" \
         " tcp dport 25 drop; }}; }}';"
+FORWARD_RULE = "iptables -A FORWARD -i vnet{index} -p tcp --dport 25 -j DROP;"
 # Each VM has one of these setups on its interface.
 SETUPS = {"direct": "", "transmit": QDISC, "gateway_port": CHAIN, "bridged_direct": BRIDGE,
-          "bridged_gateway_port": BRIDGE + CHAIN}
+          "bridged_gateway_port": BRIDGE + CHAIN, "routed_gateway_port": FORWARD_RULE}
 CHURN_INTERVAL_SECONDS = 60 / 400
 CHURNING_VM_COUNT = 20
 SEGMENTS_PER_FRAME = 40

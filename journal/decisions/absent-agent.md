@@ -42,14 +42,15 @@ A TAP's close was noticed by a neighbor entry that Linux evicts with the carrier
 entry too (N252). The entry is now permanent, and the filter compares the carrier's loss count in the notification that
 `close` sends. `arp_evict_nocarrier` no longer matters.
 
-Linux announces a qdisc before it activates it. The filter disarms a persistent TAP's watch then, which also closes the
+Linux announces a qdisc before it activates it, after the deletion of the previous one in the same buffer, which the first
+filter missed. The filter disarms a persistent TAP's watch then, which also closes the
 write gate of user space, so no reply enters the queue (N106). The earlier test depended on when Linux had last handled a
 carrier. The new one asserts that no reply is queued.
 
 ## Cost
 
-- One more array lookup for each packet.
-- One more process on a host with VMs. It wakes once a second.
+- One more array lookup for each packet. Not timed.
+- One more process on a host with VMs, with 6 MB of resident memory. It wakes once a second.
 - A change that may concern a VM sends its packets through user space until the next pass. Without an agent, they are lost
   until the guard's query has ended.
 - Any new qdisc on a persistent TAP stops its replies until an agent has looked, even a harmless one.

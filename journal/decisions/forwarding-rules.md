@@ -35,7 +35,14 @@ Failed attempts:
 
 ## Which VMs move
 
-Routing costs the direct path, and puts the VM's flows into connection tracking if the host uses that. `ForwardingRules`
+Three alternating runs of `bench.agent.attachments --only paths`, with everything on one core of a busy machine:
+
+| Path | UDP round trip, µs | TCP up, Gbit/s | TCP down, Gbit/s |
+| --- | --- | --- | --- |
+| `direct` | 20.2, 20.5, 18.8 | 14.8, 15.0, 16.1 | 14.8, 14.9, 16.3 |
+| Routed `gateway_port` | 27.4, 27.1, 24.7 | 12.7, 12.7, 14.8 | 13.6, 12.4, 14.6 |
+
+Routing also puts the VM's flows into connection tracking if the host uses that. `ForwardingRules`
 therefore follows the jumps from each base chain, and skips a rule that requires another interface, or that only counts,
 accepts or masquerades. Anything that it does not understand concerns every VM, as do more than 4,096 rules in a family, and
 any legacy rule in those chains. The rules of libvirt's default network move no VM. Docker's policy `DROP` stops them all, as

@@ -4,13 +4,12 @@ import contextlib
 import json
 import os
 import re
-import subprocess
 
 import pytest
 
 from dev_cluster import wait_until
-from emulated_machine import EmulatedMachine, ensure_image
-from repository import BINARY_DIRECTORY, REPOSITORY_DIRECTORY
+from emulated_machine import EmulatedMachine, build_package, ensure_image
+from repository import REPOSITORY_DIRECTORY
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creating the machine's disk requires root")
 
@@ -25,12 +24,8 @@ REGION = {
 def machine(tmp_path_factory):
     """Runs a controller and an agent, whose state directories are outside their units' defaults."""
     directory = tmp_path_factory.mktemp("machine")
-    subprocess.run(["cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", directory,
-                    "-D", "CPACK_DEBIAN_COMPRESSION_TYPE=zstd"], check=True)
-    [package] = directory.glob("blocknat_*.deb")
-    dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True).split(",")
-    image = ensure_image(dependency.split()[0] for dependency in dependencies)
-    with contextlib.closing(EmulatedMachine(image, directory, [package])) as started:
+    package = build_package(directory)
+    with contextlib.closing(EmulatedMachine(ensure_image(package), directory, [package])) as started:
         started.run_script("""
             dpkg --install /input/*.deb
             ip link add underlay up type dummy; for host in 1 2 3; do ip address add 192.0.2.$host/24 dev underlay; done

@@ -1,16 +1,22 @@
-"""A Debian machine with systemd and Debian's kernel, under QEMU's software emulation and without a network card."""
+"""A Debian machine with systemd and Debian's kernel, under QEMU's software emulation and without a network card.
+
+Creating its disk needs Debian's mirror. Run this file to do that before the tests.
+"""
 
 import base64
 import fcntl
 import hashlib
 import os
+import pathlib
 import platform
 import shutil
 import socket
 import subprocess
 import tarfile
+import tempfile
 
 from released_programs import CACHE_DIRECTORY
+from repository import BINARY_DIRECTORY
 
 PACKAGES = ["apparmor", "etcd-server", "initramfs-tools", "iputils-ping", "kmod", "linux-image-cloud-amd64", "systemd",
             "systemd-sysv", "udev"]
@@ -52,9 +58,17 @@ def create_image(directory, packages):
     (directory / "root.partial").rename(directory / "root.img")
 
 
-def ensure_image(extra_packages):
-    """Returns the cached directory of a kernel, an initrd, and a disk with PACKAGES and `extra_packages`."""
-    packages = sorted({*PACKAGES, *extra_packages})
+def build_package(directory):
+    subprocess.run(["cpack", "--config", BINARY_DIRECTORY.parent / "CPackConfig.cmake", "-B", directory,
+                    "-D", "CPACK_DEBIAN_COMPRESSION_TYPE=zstd"], check=True)
+    [package] = directory.glob("blocknat_*.deb")
+    return package
+
+
+def ensure_image(package):
+    """Returns the cached directory of a kernel, an initrd, and a disk with the dependencies of `package`."""
+    dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True).split(",")
+    packages = sorted({*PACKAGES, *(dependency.split()[0] for dependency in dependencies)})
     recipe = [packages, CONSOLE_SCRIPT, CONSOLE_UNIT, INITRD_HOOK, LIBVIRT_PROFILE_HOOK]
     key = hashlib.sha256(repr(recipe).encode()).hexdigest()[:16]
     directory = CACHE_DIRECTORY / "machines" / key
@@ -104,3 +118,8 @@ class EmulatedMachine:
         status, output = self.try_script(script)
         assert status == 0, f"{script}: {output}"
         return output
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as package_directory:
+        print(ensure_image(build_package(pathlib.Path(package_directory))))
