@@ -25,12 +25,14 @@ Only the last was built.
 | A host may already route between its VMs. | Only packets for the gateway's MAC address get the mark that selects the agent's table. |
 | The host may route the VM's address to another guest. | The port's packets never reach the main table, and may leave only through the VM's interface. |
 | Connection tracking would join the fragments and connections of VMs with one address. | Each VM gets a zone, but only if the host's rules track connections, since the zone would turn that on. |
+| An earlier routing rule of the host took the packets, as a tester found (N311). | The agent moves its rules before the first one. Fixed priorities of 1 and 2 would reverse the order of rules that are added without one. |
 | The host takes the packets for its own addresses. | Such a VM is refused. |
 
 Failed attempts:
 
 - Carrying the address itself in the mark and the priority. nft 1.0.6 refuses to write a mark to a raw payload.
 - `ether saddr set` in an egress chain. nft 1.0.6 adds a test of the input interface's type, which never holds there.
+- Turning forwarding on with the value 2, to notice when the operator later writes 1. Netlink refuses it on Linux 7.3.
 - Requiring the mark in the port's routing rule too. `rp_filter` looks up the reverse route without it, and dropped every request.
 
 ## Which VMs move

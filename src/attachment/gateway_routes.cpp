@@ -13,8 +13,7 @@ namespace blocknat::attachment {
 namespace {
 
 /// Leaves room for the rules that `ip rule add` puts before the first one.
-constexpr std::uint32_t kLookupPriority = 98;
-constexpr std::uint32_t kBlackholePriority = 99;
+constexpr std::uint32_t kMaxPriority = 99;
 /// The table of an interface's packets is this plus the interface's index.
 constexpr std::uint32_t kFirstTableId = 0x6200'0000;
 /// 192.0.0.7, the last address of RFC 7335's prefix, which no packet on a link has.
@@ -46,6 +45,16 @@ Status set_route(unsigned input_index, unsigned output_index, const MacAddress& 
   return {};
 }
 
+/// The operator may have turned it on since `link` was read, as in a script that then adds rules.
+bool is_forwarding_now(const Link& link) {
+  if (link.forwards_ipv4) {
+    return true;
+  }
+  RoutingRequest request(RTM_GETLINK, /*flags=*/0,
+                         ifinfomsg{.ifi_index = static_cast<int>(link.index)});
+  return request.execute() && parse_link(request.get_message()).forwards_ipv4;
+}
+
 }  // namespace
 
 Status check_routable(Ipv4Address vm_address) {
@@ -67,10 +76,13 @@ Result<GatewayRoutes> GatewayRoutes::query(const LinkTable& links) {
     };
     const auto priority = read_value<std::uint32_t>(find(FRA_PRIORITY));
     const auto table_id = read_value<std::uint32_t>(find(FRA_TABLE));
-    if ((priority == kLookupPriority || priority == kBlackholePriority) &&
-        table_id > kFirstTableId && read_value<std::uint8_t>(find(FRA_PROTOCOL)) == RTPROT_KERNEL) {
+    if (priority <= kMaxPriority && table_id > kFirstTableId &&
+        read_value<std::uint8_t>(find(FRA_PROTOCOL)) == RTPROT_KERNEL) {
       routes.rules_.insert({table_id - kFirstTableId, read_string(find(FRA_IIFNAME)),
-                            priority == kBlackholePriority, find(FRA_FWMARK) != nullptr});
+                            get_body<fib_rule_hdr>(message).action == FR_ACT_BLACKHOLE,
+                            find(FRA_FWMARK) != nullptr, priority});
+    } else if (priority != 0) {
+      routes.first_host_priority_ = std::min(routes.first_host_priority_, priority);
     }
     return true;
   };
@@ -81,8 +93,13 @@ Result<GatewayRoutes> GatewayRoutes::query(const LinkTable& links) {
   return routes;
 }
 
+// An earlier rule of the host could take the packets, which the agent's chain would then drop.
+std::uint32_t GatewayRoutes::get_priority(bool is_blackhole) const {
+  return std::clamp(first_host_priority_ - 1, 1U, kMaxPriority) - (is_blackhole ? 0 : 1);
+}
+
 bool GatewayRoutes::owns_forwarding(const Link& link) const {
-  return !link.forwards_ipv4 || std::ranges::any_of(rules_, [&](const Rule& rule) {
+  return !is_forwarding_now(link) || std::ranges::any_of(rules_, [&](const Rule& rule) {
     return rule.interface_index == link.index && rule.is_blackhole;
   });
 }
@@ -100,10 +117,14 @@ Status GatewayRoutes::ensure_routes(const GatewayConnection& connection) const {
                            connection.owns_forwarding);
 }
 
-Status GatewayRoutes::ensure_forwarding(const Rule& lookup, bool owns_forwarding) const {
+Status GatewayRoutes::ensure_forwarding(Rule lookup, bool owns_forwarding) const {
+  lookup.priority = get_priority(/*is_blackhole=*/false);
   const unsigned index = lookup.interface_index;
   // The blackhole comes first, because a guest must not reach the underlay through the main table.
-  if (const Rule blackhole{index, lookup.interface_name, /*is_blackhole=*/true};
+  if (const Rule blackhole{.interface_index = index,
+                           .interface_name = lookup.interface_name,
+                           .is_blackhole = true,
+                           .priority = get_priority(/*is_blackhole=*/true)};
       owns_forwarding && !rules_.contains(blackhole)) {
     BLOCKNAT_RETURN_IF_ERROR(change_rule(RTM_NEWRULE, blackhole));
   }
@@ -131,7 +152,8 @@ void GatewayRoutes::delete_other_routes(std::span<const GatewayConnection> conne
   for (const Rule& rule : rules_) {
     const Link* link = links_->find_by_index(rule.interface_index);
     const bool is_routed = routed_indexes.contains(rule.interface_index);
-    if (is_routed && link != nullptr && link->name == rule.interface_name) {
+    if (is_routed && link != nullptr && link->name == rule.interface_name &&
+        rule.priority == get_priority(rule.is_blackhole)) {
       continue;
     }
     if (!is_routed && rule.is_blackhole && link != nullptr &&
@@ -155,7 +177,7 @@ Status GatewayRoutes::change_rule(std::uint16_t type, const Rule& rule) {
       fib_rule_hdr{.family = AF_INET,
                    .action = std::uint8_t(rule.is_blackhole ? FR_ACT_BLACKHOLE : FR_ACT_TO_TBL)});
   nlmsghdr* message = request.get_message();
-  mnl_attr_put_u32(message, FRA_PRIORITY, rule.is_blackhole ? kBlackholePriority : kLookupPriority);
+  mnl_attr_put_u32(message, FRA_PRIORITY, rule.priority);
   mnl_attr_put_u32(message, FRA_TABLE, kFirstTableId + rule.interface_index);
   mnl_attr_put_u8(message, FRA_PROTOCOL, RTPROT_KERNEL);
   mnl_attr_put_strz(message, FRA_IIFNAME, rule.interface_name.c_str());

@@ -36,16 +36,20 @@ class GatewayRoutes {
     std::string interface_name;
     bool is_blackhole = false;
     bool needs_mark = false;
+    std::uint32_t priority = 0;
 
     auto operator<=>(const Rule&) const = default;
   };
 
   explicit GatewayRoutes(const LinkTable& links) : links_(&links) {}
+  std::uint32_t get_priority(bool is_blackhole) const;
   static Status change_rule(std::uint16_t type, const Rule& rule);
-  Status ensure_forwarding(const Rule& lookup, bool owns_forwarding) const;
+  Status ensure_forwarding(Rule lookup, bool owns_forwarding) const;
 
   const LinkTable* links_;
   std::set<Rule> rules_;
+  /// Of the host's first rule after those with the priority 0.
+  std::uint32_t first_host_priority_ = UINT32_MAX;
 };
 
 }  // namespace blocknat::attachment

@@ -116,6 +116,19 @@ def test_connection_tracking_joins_no_fragments_of_vms_with_one_address(cluster,
     assert receive_token(flow.server, bytes(80), timeout=10) == flow.public_endpoint
 
 
+@pytest.mark.parametrize("priority", [50, 1])
+def test_earlier_routing_rule_of_the_host_takes_no_nat_traffic(cluster, create_vm, priority):
+    vm = create_routed_vm(cluster, create_vm)
+    flow = UdpFlow.open(cluster, vm.name)
+
+    vm.run_on_host(f"ip route add blackhole default table 7; ip rule add priority {priority} iif {{interface}} table 7")
+    try:
+        wait_until(flow.passes_both)
+        wait_until(lambda: "98:" not in vm.run_on_host("ip rule"), description="the agent to delete its old rules")
+    finally:
+        vm.run_on_host("ip rule delete table 7; ip route flush table 7")
+
+
 def test_vm_with_an_address_of_the_host_is_refused(cluster, create_vm):
     vm = create_vm()
 
