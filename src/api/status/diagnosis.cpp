@@ -70,9 +70,9 @@ Explanation explain_probation(const DiagnosisInput& input) {
       "the only available blocks may have had flows that were revoked, and carry no UDP or ICMP "
       "until their probation has ended",
       input.do_new_addresses_need_probation
-          ? "Wait: with default timeouts it takes 3 minutes, also for the blocks of a new address. "
-            "A "
-            "higher min_ports_per_vm completes it ahead of need."
+          ? "Wait: with default timeouts it takes 3 minutes, or 10 after a restore without a "
+            "quorum, also for the blocks of a new address. A higher min_ports_per_vm completes it "
+            "ahead of need."
           : "Wait: with default timeouts it takes 3 minutes. Or add an address to the gateway."};
 }
 
