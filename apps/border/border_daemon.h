@@ -6,13 +6,11 @@
 #include "apps/border/bird_monitor.h"
 #include "apps/border/drop_reporter.h"
 #include "apps/border/gossip_transport.h"
-#include "apps/border/marker_file.h"
 #include "apps/border/options.h"
 #include "apps/border/path_prober.h"
 #include "apps/border/state_writer.h"
 #include "apps/border/worker.h"
 #include "border/border_core.h"
-#include "border/paths/uplink_monitor.h"
 #include "io/http/http.h"
 
 namespace blocknat::border {
@@ -50,8 +48,6 @@ class BorderDaemon final : private BorderOutputs {
   void handle_path_report(const PathReport& report);
   void handle_timeout();
   void update_idle_state(MonotonicTime current_time);
-  /// Records in RecentDrops the inbound packets that the workers have not read.
-  void check_queue_drops(MonotonicTime current_time);
   bool is_uplink_up(MonotonicTime current_time) const;
   /// Acts on the core's condition and deadline. Called after each input to the core.
   void follow_core();
@@ -66,10 +62,6 @@ class BorderDaemon final : private BorderOutputs {
   std::unique_ptr<fastpath::BorderFastPath> fast_path_;
   BorderCore core_;
   StateWriter state_writer_;
-  /// UplinkMonitor::has_had_steady_traffic.
-  MarkerFile steady_traffic_file_;
-  /// UplinkMonitor::expects_outage.
-  MarkerFile uplink_outage_file_;
   /// Null with stand-in routers.
   std::unique_ptr<TunServices> tun_services_;
   std::vector<std::unique_ptr<Worker>> workers_;
@@ -89,11 +81,6 @@ class BorderDaemon final : private BorderOutputs {
   MonotonicTime next_check_time_;
   std::uint64_t inbound_packet_count_ = 0;
   MonotonicTime last_inbound_time_;
-  UplinkMonitor uplink_monitor_;
-  /// The calls of update_idle_state before which the kernel had forwarded an internet packet.
-  std::uint64_t kernel_internet_count_ = 0;
-  std::optional<std::uint64_t> queue_drop_count_;
-  MonotonicTime next_drop_check_time_;
   BorderCondition condition_ = BorderCondition::CatchingUp;
   link::HelloState routing_state_ = link::HelloState::Down;
   bool is_shutting_down_ = false;

@@ -65,7 +65,7 @@ void KernelRouting::apply_changes(const fastpath::RouteChanges& changes) {
         {.destination = Ipv4Address(kLookupAddress.get_value() - index), .requires_gateway = true});
     neighbors_.insert(route.neighbor);
     if (route.next_hop.mtu != 0) {
-      RouterHop hop{route.next_hop.interface_index, {}, route.preferred_source, route.next_hop.mtu};
+      RouterHop hop{route.next_hop.interface_index, {}, route.preferred_source};
       std::memcpy(hop.mac_address.data(), route.next_hop.ethernet.destination,
                   sizeof hop.mac_address);
       hops.insert(hop);

@@ -16,7 +16,6 @@ struct RouterHop {
   std::array<std::uint8_t, 6> mac_address{};
   /// An address of this machine that the router routes back to it.
   Ipv4Address local_address;
-  std::uint32_t mtu = 0;
 
   auto operator<=>(const RouterHop&) const = default;
 };

@@ -6,8 +6,8 @@
 
 #include "apps/border/kernel_routing.h"
 #include "base/result.h"
+#include "border/forwarding/looped_probe.h"
 #include "io/file_descriptor.h"
-#include "protocol/tunnel.h"
 
 namespace blocknat::border {
 
@@ -26,8 +26,8 @@ class RouterSocket {
 
  private:
   static constexpr std::size_t kBatchSize = 64;
-  static constexpr std::size_t kMaxPacketSize = tunnel::AddressProbe::kMaxPacketSize;
-  /// The default has room for fewer than 100 padded probes.
+  static constexpr std::size_t kMaxPacketSize = kMaxLoopedProbeSize;
+  /// The default has room for only a few hundred probes.
   static constexpr int kBufferSize = 1 << 20;
 
   FileDescriptor descriptor_;

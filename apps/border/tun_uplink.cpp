@@ -91,11 +91,8 @@ class TunUplink final : public Uplink {
     }
     forwarder.get_counters().count_drop(DropReason::Stall, port_->take_expired_count());
     if (port_->is_congested()) [[unlikely]] {
-      const auto record_drop = [&](const ParsedPacket& packet) {
-        forwarder.get_recent_drops().record_drop(packet, current_time);
-      };
       forwarder.get_counters().count_drop(DropReason::Overload,
-                                          drop_busiest_destinations(packets_, record_drop));
+                                          drop_busiest_destinations(packets_));
     }
     is_deleted_.store(port_->is_deleted(), std::memory_order_relaxed);
     forwarder.handle_uplink_packets(packets_, current_time);
@@ -109,17 +106,9 @@ class TunUplink final : public Uplink {
   bool lacks_router_hop() const override { return router_socket_ && !can_loop_packets(); }
 
   void loop_packet(std::span<std::uint8_t> packet) override {
-    // A probe's repetition must take the same path.
     const auto& probe = view_header<LoopedProbe>(packet.data());
     const std::optional<RouterHop> hop =
         select_hop(combine_hashes(probe.ip.source.get(), probe.udp.source_port.get()));
-    std::vector<std::uint8_t> shorter_packet;
-    if (hop && packet.size() > hop->mtu) {
-      tunnel::AddressProbe shorter_probe = parse_looped_probe(packet);
-      shorter_probe.packet_size = static_cast<std::uint16_t>(hop->mtu);
-      shorter_packet = build_looped_probe(shorter_probe, Ipv4Address(probe.ip.source.get()));
-      packet = shorter_packet;
-    }
     if (!hop || !router_socket_->send_packet(*hop, packet)) {
       ++loop_error_count_;
     }

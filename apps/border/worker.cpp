@@ -44,10 +44,8 @@ Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
   auto guard = std::make_unique<StallGuard>();
   BLOCKNAT_ASSIGN_OR_RETURN(tunnel_socket, open_socket(options, options.underlay.port));
   BLOCKNAT_ASSIGN_OR_RETURN(uplink, open_uplink(options, worker_index == 0, tun_services, *guard));
-  const bool uses_entropy_ports =
-      tun_services != nullptr && options.fast_path_mode != fastpath::Mode::Off;
-  std::unique_ptr<Worker> worker(new Worker(std::move(guard), std::move(tunnel_socket),
-                                            std::move(uplink), shared_state, uses_entropy_ports));
+  std::unique_ptr<Worker> worker(
+      new Worker(std::move(guard), std::move(tunnel_socket), std::move(uplink), shared_state));
   const Duration batch_interval = options.routers.empty() ? 0s : options.batch_interval;
   worker->thread_ = std::jthread(std::bind_front(&Worker::run_loop, worker.get()),
                                  worker_index == 0, batch_interval);
@@ -55,12 +53,11 @@ Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
 }
 
 Worker::Worker(std::unique_ptr<StallGuard> guard, std::unique_ptr<DatagramSocket> tunnel_socket,
-               std::unique_ptr<Uplink> uplink, SharedState& shared_state, bool uses_entropy_ports)
+               std::unique_ptr<Uplink> uplink, SharedState& shared_state)
     : guard_(std::move(guard)),
       tunnel_socket_(std::move(tunnel_socket)),
       uplink_(std::move(uplink)),
-      probe_answer_sink_(*tunnel_socket_, uses_entropy_ports),
-      tunnel_sink_(probe_answer_sink_, *guard_),
+      tunnel_sink_(*tunnel_socket_, *guard_),
       forwarder_(shared_state, tunnel_bundler_, *uplink_),
       state_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {}
 

@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "apps/border/options.h"
-#include "apps/border/probe_answer_sink.h"
 #include "apps/border/stall_guard.h"
 #include "apps/border/tun_uplink.h"
 #include "fastpath/offload_expander.h"
@@ -35,7 +34,7 @@ class Worker {
 
  private:
   Worker(std::unique_ptr<StallGuard> guard, std::unique_ptr<DatagramSocket> tunnel_socket,
-         std::unique_ptr<Uplink> uplink, SharedState& shared_state, bool uses_entropy_ports);
+         std::unique_ptr<Uplink> uplink, SharedState& shared_state);
 
   void run_loop(const std::stop_token& stop_token, bool is_primary, Duration batch_interval);
   /// Waits for packets until `deadline` and forwards one batch. Returns whether more may be queued.
@@ -47,7 +46,6 @@ class Worker {
   std::unique_ptr<StallGuard> guard_;
   std::unique_ptr<DatagramSocket> tunnel_socket_;
   std::unique_ptr<Uplink> uplink_;
-  ProbeAnswerSink probe_answer_sink_;
   GuardedSink tunnel_sink_;
   Bundler tunnel_bundler_{tunnel_sink_};
   Forwarder forwarder_;

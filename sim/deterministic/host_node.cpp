@@ -131,7 +131,7 @@ void HostNode::create_core(const proto::HandoverState& handover) {
       .name = get_name(),
       .seed = world.random(),
       .dead_process_nonces = is_resuming ? std::vector<std::uint64_t>() : disk_.current,
-      .translator = {.min_bucket_count = 2},
+      .translator = {.min_bucket_count = 2, .min_hold_duration = kDatagramTimeout + kReuseDelay},
       .table_store = &table_store_};
   core_.emplace(std::vector{options}, static_cast<AgentEnvironment&>(*this), *this, nullptr,
                 get_time());

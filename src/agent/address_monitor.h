@@ -32,8 +32,6 @@ class AddressMonitor {
     bool can_probe = true;
     /// A total of the replies that VMs have received.
     std::uint64_t reply_count = 0;
-    /// No border receives anything from the internet, so those replies are hairpinned.
-    bool are_uplinks_idle = false;
   };
   struct Actions {
     std::vector<tunnel::AddressProbe> probes;
@@ -49,14 +47,10 @@ class AddressMonitor {
   /// Returns true if `probe` shows that its address is reachable now.
   bool handle_answer(const tunnel::AddressProbe& probe);
 
-  /// Returns an address whose last probe was not lost.
-  std::optional<Ipv4Address> find_reachable_address() const;
   /// Whether the router has ever returned a probe. A successor of this agent inherits it.
   bool has_answer() const { return has_answer_; }
   void inherit_answer(bool has_answer) { has_answer_ = has_answer; }
 
-  /// Returns each address, with false if it is unreachable.
-  std::map<Ipv4Address, bool> get_reachability() const;
   std::size_t count_unreachable_addresses() const;
   /// Returns none unless has_answer, because the router may drop the probes alone.
   std::vector<Ipv4Address> list_dropped_addresses() const;

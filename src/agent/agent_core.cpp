@@ -170,21 +170,7 @@ void AgentCore::check_tunnel_loss(MonotonicTime current_time) {
   }
   had_confined_loss_ = ports.has_value();
   for (const auto& host : hosts_) {
-    if (!ports) {
-      host->get_translator().record_inbound_loss(interval, current_time);
-      continue;
-    }
-    for (const auto& [target, port] : *ports) {
-      if (target.protocol == IpProtocol::Tcp) {
-        continue;
-      }
-      if (port == FloodLimit::kAllPorts) {
-        host->get_translator().record_inbound_loss(interval, current_time, target.public_address);
-      } else {
-        host->get_translator().record_port_loss(interval, current_time,
-                                                {target.public_address, port});
-      }
-    }
+    host->get_losses().handle_tunnel_loss(interval, ports, current_time);
   }
 }
 
@@ -238,19 +224,9 @@ void AgentCore::apply_border_changes(MonotonicTime current_time) {
       borders_.get_failure_count()) {
     repeat_schedule_.record_failure(current_time);
   }
-  const bool was_reachable =
-      std::exchange(are_borders_reachable_, borders_.count_forwarding_borders() > 0);
-  const MonotonicTime last_reply_time = borders_.get_last_reply_time().value_or(current_time);
   for (HostIndex index = 0; index < hosts_.size(); ++index) {
-    nat::Translator& translator = hosts_[index]->get_translator();
-    if (was_reachable && !are_borders_reachable_) {
-      // The outage began before it was detected. The limit applies to a host that held no lease,
-      // and so sent no probes.
-      constexpr Duration kMaxDetectionDelay = 20s;
-      translator.postpone_expiry(std::min(current_time - last_reply_time, kMaxDetectionDelay));
-    }
-    translator.set_borders_reachable(are_borders_reachable_, current_time);
-    schedule_host(index, translator.get_next_deadline());
+    hosts_[index]->get_losses().handle_border_change(current_time);
+    schedule_host(index, hosts_[index]->get_translator().get_next_deadline());
   }
 }
 

@@ -170,7 +170,6 @@ class AgentCore {
   RepeatSchedule repeat_schedule_;
   std::uint64_t border_failure_count_ = 0;
   std::uint64_t border_generation_ = 0;
-  bool are_borders_reachable_ = true;
   MonotonicTime last_event_time_;
   /// Advanced by stalls too, so that no time is excluded twice.
   MonotonicTime loss_check_time_;

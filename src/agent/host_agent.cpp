@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "agent/queries.h"
-#include "state/resources/defaults.h"
 
 namespace blocknat::agent {
 namespace {
@@ -35,12 +34,7 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       leases_(translator_, long_holds_),
       demands_(translator_),
       scheduler_(combine_hashes(options.seed, 3), current_time),
-      addresses_(combine_hashes(options.seed, 7)),
-      reply_paths_(combine_hashes(options.seed, 9)),
-      partial_losses_(combine_hashes(options.seed, 10)),
-      probe_packet_size_(static_cast<std::uint16_t>(
-          std::min<std::uint32_t>({options.translator.tunnel_mtu, options.translator.vm_mtu,
-                                   tunnel::AddressProbe::kMaxPacketSize}))),
+      losses_(translator_, services.borders, leases_, combine_hashes(options.seed, 7)),
       egress_(combine_hashes(options.seed, 8)) {
   session_.handle_close(current_time);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
@@ -116,7 +110,7 @@ void HostAgent::handle_witness_query(Ipv4Address source, const tunnel::WitnessQu
 }
 
 void HostAgent::handle_stall(Duration duration) {
-  translator_.postpone_expiry(duration);
+  losses_.handle_stall(duration);
   session_.handle_stall(duration);
 }
 
@@ -130,6 +124,7 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
     services_.environment.switch_controller(index_, *reason);
   }
   translator_.set_control_plane_reachable(session_.is_control_plane_reachable(), current_time);
+  translator_.set_long_holds_enabled(has_feature(view_.get_enabled_features(), Feature::LongHolds));
   if (current_time >= translator_.get_next_deadline()) {
     translator_.handle_timeout(current_time);
   }
@@ -188,8 +183,7 @@ void HostAgent::save_checkpoint() {
   leases_.export_state(checkpoint);
   long_holds_.export_state(checkpoint);
   witness_.export_state(checkpoint);
-  partial_losses_.export_state(checkpoint);
-  checkpoint.set_has_returned_probe(addresses_.has_answer());
+  losses_.export_state(checkpoint);
   services_.environment.save_checkpoint(index_, checkpoint);
 }
 
@@ -205,12 +199,7 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   probe_.revision = view_.get_revision().get_position();
   probe_.revision_hash = static_cast<std::uint32_t>(view_.get_revision().hash);
   witness_.import_state(checkpoint);
-  partial_losses_.import_state(checkpoint, current_time);
-  addresses_.inherit_answer(checkpoint.has_returned_probe());
-  if (addresses_.has_answer()) {
-    // The first sweep precedes the first heartbeat, which sets the actual value.
-    translator_.set_min_hold_duration(PartialLossMonitor::kMaxHoldDuration, kMaxTransitTime);
-  }
+  losses_.import_state(checkpoint);
   apply_tunnel_config();
   long_holds_.import_state(checkpoint, current_time);
   vms_.apply_config(view_.get_config(), current_time);
@@ -416,12 +405,12 @@ void HostAgent::send_report(MonotonicTime current_time) {
 void HostAgent::start_heartbeat(MonotonicTime current_time) {
   scheduler_.record_heartbeat(view_.get_config().settings().host_timeout_ms() * 1ms, current_time);
   vms_.retry_attachments(current_time);
-  leases_.restart_unrouted_probations(services_.borders.get_forwarding_revision(), current_time);
   // A hold, too, depends on its peer's packets arriving.
   const nat::TranslatorCounters counters = translator_.get_counters();
   const bool has_live_flows = counters.live_flow_count + counters.held_tuple_count != 0;
   services_.borders.send_keepalives(probe_, has_live_flows, current_time);
-  probe_addresses(counters.inbound_packets, current_time);
+  losses_.handle_heartbeat(probe_.host_id, view_.get_config(), counters.inbound_packets,
+                           current_time);
   maintain_direct_egress(current_time);
 }
 
@@ -430,18 +419,8 @@ void HostAgent::maintain_direct_egress(MonotonicTime current_time) {
   const bool is_direct = is_registered() && view_.get_config().settings().direct_egress() &&
                          has_feature(view_.get_enabled_features(), Feature::DirectEgress);
   if (is_direct && !translator_.is_ending_flows()) {
-    tunnel::EgressRequest request = egress_.make_request(probe_.host_id, probe_.revision,
-                                                         environment.query_boot_time(current_time));
-    // Only the VMs' own counters include the packets of the fast path.
-    std::uint64_t sent_count = 0;
-    std::uint64_t received_count = 0;
-    for (const nat::VmStatus& vm : translator_.list_vms()) {
-      sent_count += vm.outbound_packets;
-      received_count += vm.inbound_packets;
-    }
-    request.unanswered_count =
-        egress_.take_unanswered_count(sent_count, received_count, current_time);
-    services_.borders.request_egress_permit(request);
+    services_.borders.request_egress_permit(egress_.make_request(
+        probe_.host_id, probe_.revision, environment.query_boot_time(current_time)));
   }
   const std::size_t old_rejected_count = egress_.count_rejected_addresses();
   egress_.probe_addresses(
@@ -454,104 +433,11 @@ void HostAgent::maintain_direct_egress(MonotonicTime current_time) {
   }
 }
 
-void HostAgent::probe_addresses(std::uint64_t reply_count, MonotonicTime current_time) {
-  const std::vector<Ipv4Address> addresses = leases_.select_probed_addresses(current_time);
-  AddressMonitor::Heartbeat heartbeat{.host_id = probe_.host_id,
-                                      .addresses = addresses,
-                                      .reuse_delay = Duration::max(),
-                                      .can_probe = services_.borders.can_probe_addresses(),
-                                      .reply_count = reply_count,
-                                      .are_uplinks_idle = services_.borders.are_uplinks_idle()};
-  for (const proto::GatewayConfig& config : view_.get_config().gateways()) {
-    heartbeat.reuse_delay =
-        std::min<Duration>({heartbeat.reuse_delay, config.gateway().reuse_delay_ms() * 1ms,
-                            config.gateway().tcp_established_timeout_ms() * 1ms});
-  }
-  const AddressMonitor::Actions actions = addresses_.handle_heartbeat(heartbeat, current_time);
-  for (const auto& [address, is_reachable] : actions.verdicts) {
-    translator_.set_address_reachable(address, is_reachable, current_time);
-  }
-  for (const tunnel::AddressProbe& probe : actions.probes) {
-    services_.borders.send_address_probe(probe);
-  }
-  if (addresses_.is_filtered()) {
-    translator_.record_inbound_loss(AddressMonitor::kMaxProbeInterval, current_time);
-  }
-  check_reply_paths(heartbeat.reuse_delay, current_time);
-}
-
-void HostAgent::check_reply_paths(Duration reuse_delay, MonotonicTime current_time) {
-  BorderMonitor& borders = services_.borders;
-  const ReplyPathMonitor::Actions actions = reply_paths_.handle_heartbeat(
-      {.host_id = probe_.host_id,
-       .address = borders.is_congested() ? std::nullopt : addresses_.find_reachable_address(),
-       .can_probe = !addresses_.is_unverified(),
-       .reuse_delay = reuse_delay,
-       .border_count = borders.get_border_count(),
-       .failure_time = borders.find_failure_time(),
-       .failure_count = borders.get_failure_count(),
-       .are_uplinks_idle = borders.are_uplinks_idle(),
-       .suspects_uplink_outage = borders.suspects_uplink_outage()},
-      current_time);
-  for (const tunnel::AddressProbe& probe : actions.probes) {
-    borders.send_address_probe(probe);
-  }
-  if (actions.loss_duration > 0s) {
-    translator_.record_inbound_loss(actions.loss_duration, current_time);
-  }
-  check_partial_losses(actions.loss_duration > 0s, current_time);
-}
-
-void HostAgent::check_partial_losses(bool has_host_loss, MonotonicTime current_time) {
-  BorderMonitor& borders = services_.borders;
-  PartialLossMonitor::Heartbeat heartbeat{
-      .host_id = probe_.host_id,
-      .addresses = addresses_.get_reachability(),
-      // restart_unrouted_probations covers the newer leases.
-      .required_revisions = leases_.list_routed_revisions(borders.get_forwarding_revision()),
-      .hold_duration =
-          std::min(PartialLossMonitor::kMaxHoldDuration, translator_.get_shortest_udp_hold()),
-      .border_count = borders.get_border_count(),
-      .is_congested = borders.is_congested(),
-      .is_paused = has_host_loss || !addresses_.has_answer() || addresses_.is_unverified()};
-  for (const proto::GatewayConfig& config : view_.get_config().gateways()) {
-    const proto::Gateway& gateway = config.gateway();
-    heartbeat.hold_duration = std::min<Duration>(
-        heartbeat.hold_duration, gateway.udp_timeout_ms() * 1ms + gateway.reuse_delay_ms() * 1ms);
-  }
-  const PartialLossMonitor::Actions actions =
-      partial_losses_.handle_heartbeat(heartbeat, current_time);
-  // A gateway with a hold within kMaxTransitTime has chosen fast reuse over P1.
-  translator_.set_min_hold_duration(
-      addresses_.is_unverified() ? 0s : partial_losses_.get_min_hold_duration(heartbeat),
-      kMaxTransitTime);
-  for (tunnel::AddressProbe probe : actions.probes) {
-    probe.packet_size = probe_packet_size_;
-    borders.send_address_probe(probe);
-  }
-  for (const auto& [address, duration] : actions.losses) {
-    translator_.record_inbound_loss(duration, current_time, address);
-  }
-  if (actions.has_new_lost_path) {
-    save_checkpoint();
-  }
-}
-
 void HostAgent::handle_address_probe(Ipv4Address source, const tunnel::AddressProbe& probe,
                                      MonotonicTime current_time) {
   egress_.handle_probe_answer(probe);
-  reply_paths_.handle_answer(probe);
-  partial_losses_.handle_answer(source, probe);
-  if (probe.first_dropped_port) {
-    translator_.record_border_drop({probe.public_address, *probe.first_dropped_port},
-                                   tunnel::AddressProbe::kDropRangeSize, current_time);
-  }
-  const bool had_answer = addresses_.has_answer();
-  if (addresses_.handle_answer(probe)) {
-    translator_.set_address_reachable(probe.public_address, /*is_reachable=*/true, current_time);
-    if (!had_answer) {
-      save_checkpoint();
-    }
+  if (losses_.handle_probe_answer(source, probe, current_time)) {
+    save_checkpoint();
   }
 }
 

@@ -3,18 +3,16 @@
 #include <string>
 #include <vector>
 
-#include "agent/address_monitor.h"
 #include "agent/border_monitor.h"
 #include "agent/demand_reporter.h"
 #include "agent/direct_egress.h"
 #include "agent/lease_reconciler.h"
 #include "agent/long_hold_reporter.h"
 #include "agent/nat/heap_table_store.h"
-#include "agent/partial_loss_monitor.h"
 #include "agent/query_scheduler.h"
 #include "agent/refusal_times.h"
 #include "agent/registration.h"
-#include "agent/reply_path_monitor.h"
+#include "agent/reply_loss_tracker.h"
 #include "agent/report_scheduler.h"
 #include "agent/session_monitor.h"
 #include "agent/usage_reporter.h"
@@ -121,7 +119,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const DemandReporter& get_demands() const { return demands_; }
   const DirectEgress& get_egress() const { return egress_; }
   DirectEgress& get_egress() { return egress_; }
-  const AddressMonitor& get_addresses() const { return addresses_; }
+  const AddressMonitor& get_addresses() const { return losses_.get_addresses(); }
+  ReplyLossTracker& get_losses() { return losses_; }
   const RefusalTimes& get_refusal_times() const { return refusal_times_; }
   const HostCounters& get_counters() const { return counters_; }
   const SharedServices& get_services() const { return services_; }
@@ -149,11 +148,6 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void send_report(MonotonicTime current_time);
   void start_heartbeat(MonotonicTime current_time);
   void maintain_direct_egress(MonotonicTime current_time);
-  void probe_addresses(std::uint64_t reply_count, MonotonicTime current_time);
-  /// Excludes the time in which some replies may be lost before they reach this host (S10).
-  void check_reply_paths(Duration reuse_delay, MonotonicTime current_time);
-  /// `has_host_loss` says that this time is already excluded for all addresses.
-  void check_partial_losses(bool has_host_loss, MonotonicTime current_time);
 
   /// Null if HostOptions has a table store.
   std::unique_ptr<nat::HeapTableStore> own_table_store_;
@@ -172,11 +166,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   LeaseReconciler leases_;
   DemandReporter demands_;
   ReportScheduler scheduler_;
-  AddressMonitor addresses_;
-  ReplyPathMonitor reply_paths_;
-  PartialLossMonitor partial_losses_;
-  /// Of its probes: the largest reply that should arrive without fragmentation.
-  std::uint16_t probe_packet_size_;
+  ReplyLossTracker losses_;
   DirectEgress egress_;
   Witness witness_;
   UsageReporter usage_;

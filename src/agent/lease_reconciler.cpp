@@ -36,13 +36,10 @@ nat::LeaseConfig to_lease_config(const proto::Lease& lease) {
 void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPosition revision,
                                    MonotonicTime current_time) {
   const LeaseId lease_id(lease.lease_id());
-  const auto [entry, is_new] = leases_.try_emplace(lease_id, HeldLease{lease, revision});
+  const auto entry = leases_.try_emplace(lease_id, HeldLease{lease, revision}).first;
   if (entry->second.is_fenced || is_released(lease_id) ||
       (entry->second.is_withdrawn && lease.state() != proto::Lease::ACTIVE)) {
     return;
-  }
-  if (is_new && lease.needs_probation()) {
-    max_probation_revision_ = revision;
   }
   long_holds_.import_lease(lease, current_time);
   entry->second.lease.clear_long_holds();
@@ -71,63 +68,6 @@ void LeaseReconciler::withdraw_lease(LeaseId lease_id, MonotonicTime current_tim
     held.is_withdrawn = held.is_fenced = true;
     translator_.withdraw_lease(lease_id, current_time);
   }
-}
-
-void LeaseReconciler::restart_unrouted_probations(tunnel::LogPosition border_revision,
-                                                  MonotonicTime current_time) {
-  record_unrouted_time(border_revision, current_time);
-  if (border_revision >= max_probation_revision_) {
-    return;
-  }
-  for (const auto& [lease_id, held] : leases_) {
-    if (held.lease.needs_probation() && border_revision < held.revision) {
-      translator_.restart_probation(lease_id, current_time);
-    }
-  }
-}
-
-void LeaseReconciler::record_unrouted_time(tunnel::LogPosition border_revision,
-                                           MonotonicTime current_time) {
-  const bool has_answer = border_revision != tunnel::LogPosition{};
-  for (auto& [lease_id, held] : leases_) {
-    // A border's answer is up to a heartbeat old, so one observation shows no lag.
-    const bool is_unrouted = has_answer && border_revision < held.revision;
-    const auto previous_time =
-        std::exchange(held.unrouted_time, is_unrouted ? std::optional(current_time) : std::nullopt);
-    if (is_unrouted && previous_time) {
-      const Endpoint endpoint{Ipv4Address(held.lease.address()),
-                              static_cast<std::uint16_t>(held.lease.first_port())};
-      translator_.record_port_loss(current_time - *previous_time, current_time, endpoint);
-    }
-  }
-}
-
-std::vector<Ipv4Address> LeaseReconciler::select_probed_addresses(MonotonicTime current_time) {
-  std::set<Ipv4Address> committed_addresses;
-  for (const auto& [lease_id, held] : leases_) {
-    committed_addresses.emplace(held.lease.address());
-  }
-  std::vector<Ipv4Address> addresses;
-  for (const Ipv4Address address : translator_.list_public_addresses()) {
-    if (committed_addresses.contains(address)) {
-      addresses.push_back(address);
-    } else {
-      translator_.set_address_reachable(address, /*is_reachable=*/true, current_time);
-    }
-  }
-  return addresses;
-}
-
-std::map<Ipv4Address, tunnel::LogPosition> LeaseReconciler::list_routed_revisions(
-    tunnel::LogPosition border_revision) const {
-  std::map<Ipv4Address, tunnel::LogPosition> revisions;
-  for (const auto& [lease_id, held] : leases_) {
-    if (held.revision <= border_revision) {
-      tunnel::LogPosition& revision = revisions[Ipv4Address(held.lease.address())];
-      revision = std::max(revision, held.revision);
-    }
-  }
-  return revisions;
 }
 
 bool LeaseReconciler::collect_releases(MonotonicTime current_time) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <vector>
 
@@ -25,8 +24,6 @@ class LeaseReconciler {
     bool is_withdrawn = false;
     /// The withdrawal is not that of the committed state, so no later state reverses it.
     bool is_fenced = false;
-    /// The last heartbeat at which the borders had answered, and none had the lease.
-    std::optional<MonotonicTime> unrouted_time;
   };
 
   LeaseReconciler(nat::Translator& translator, LongHoldReporter& long_holds)
@@ -41,18 +38,6 @@ class LeaseReconciler {
   void remove_all_leases(MonotonicTime current_time);
   /// Ends the flows of a lease for good. It is released when their holds have ended.
   void withdraw_lease(LeaseId lease_id, MonotonicTime current_time);
-  /// Restarts the probation of each lease that is newer than `border_revision`. A border without
-  /// the lease still drops its packets, so their absence does not show that the peers have stopped.
-  /// For that reason, it also stops the lease's UDP and ICMP holds. Call it at each heartbeat.
-  void restart_unrouted_probations(tunnel::LogPosition border_revision, MonotonicTime current_time);
-
-  /// Returns the addresses of the leases that are committed and that the translator has. Borders
-  /// drop the packets of other leases, so no outage can hide a reply to those: the holds on the
-  /// remaining addresses are set to run without probes. Call it at each heartbeat.
-  std::vector<Ipv4Address> select_probed_addresses(MonotonicTime current_time);
-  /// Returns the revision of each address's newest lease that is not newer than `border_revision`.
-  std::map<Ipv4Address, tunnel::LogPosition> list_routed_revisions(
-      tunnel::LogPosition border_revision) const;
 
   /// Records the leases that the translator has given up. Returns true if any must be reported.
   /// The caller then saves all leases, so a host with very many collects them less often.
@@ -73,15 +58,11 @@ class LeaseReconciler {
                     MonotonicTime current_time);
 
  private:
-  void record_unrouted_time(tunnel::LogPosition border_revision, MonotonicTime current_time);
-
   nat::Translator& translator_;
   LongHoldReporter& long_holds_;
   std::map<LeaseId, HeldLease> leases_;
   /// A subset of the keys of `leases_`.
   std::set<LeaseId> released_ids_;
-  /// No lease that needs probation has a later revision.
-  tunnel::LogPosition max_probation_revision_;
   MonotonicTime next_collection_time_;
 };
 

@@ -10,6 +10,8 @@
 
 namespace blocknat {
 
+/// No UDP or ICMP hold or probation is shorter. Overloaded daemons can delay a reply by 4 s.
+inline constexpr Duration kMinHoldDuration = 5s;
 inline constexpr Duration kDefaultStreamReuseDelay = 24h;
 inline constexpr Duration kMaxStreamReuseDelay = 7 * 24h;
 

@@ -10,20 +10,8 @@ constexpr std::uint32_t kForwardingFlag = 1;
 constexpr std::uint32_t kPrefersOthersFlag = 2;
 constexpr std::uint32_t kLoopsAddressProbesFlag = 4;
 constexpr std::uint32_t kDrainedFlag = 8;
-constexpr std::uint32_t kUplinkIdleFlag = 16;
-constexpr std::uint32_t kUplinkOutageFlag = 32;
+/// Release 0.2.0 also uses the flags 16, 32, 128, 256 and 512, and the high half.
 constexpr std::uint32_t kLacksRouterHopFlag = 64;
-constexpr std::uint32_t kRecentDropsFlag = 128;
-/// Always set: an agent of release 0.2.0 pads no probe without it.
-constexpr std::uint32_t kAcceptsPaddedProbesFlag = 256;
-constexpr std::uint32_t kPaddedFlag = 512;
-constexpr std::uint32_t kPacketSizeShift = 16;
-/// The UplinkHistory of a ProbeReply or an UplinkReport has the two highest bits.
-constexpr std::uint32_t kUplinkHistoryShift = 30;
-/// These two are for an AddressProbe only.
-constexpr std::uint32_t kDropRangeFlag = 1;
-constexpr std::uint32_t kDropRangeMask = 0x10000 - AddressProbe::kDropRangeSize;
-static_assert(kPaddedFlag < AddressProbe::kDropRangeSize);
 
 /// The layout of every control frame.
 struct ControlFrame {
@@ -37,26 +25,15 @@ struct ControlFrame {
   /// BorderMember, or a token.
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
-  /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
+  /// address in an AddressProbe or EgressPermit, a witness clock,
   /// the count and port of a BorderMember, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
-  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash. In an
-  /// AddressProbe, the high half is the packet size, and kDropRangeMask has the first dropped port.
+  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash.
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
 
   LogPosition get_revision() const { return {revision_epoch, revision_sequence}; }
-  UplinkHistory get_uplink_history() const {
-    return static_cast<UplinkHistory>(flags >> kUplinkHistoryShift);
-  }
-  /// Includes the padding.
-  std::size_t get_size() const {
-    return kind == FrameKind::AddressProbe && (flags & kPaddedFlag) != 0
-               ? std::max<std::size_t>(kDataHeaderSize + (flags >> kPacketSizeShift),
-                                       kControlFrameSize)
-               : kControlFrameSize;
-  }
 };
 static_assert(sizeof(ControlFrame) == kControlFrameSize);
 
@@ -64,14 +41,7 @@ void append_frame(Bundler& bundler, Endpoint destination, LogPosition revision,
                   ControlFrame frame) {
   frame.revision_epoch = revision.epoch;
   frame.revision_sequence = revision.sequence;
-  const std::size_t size = frame.get_size();
-  std::uint8_t* bytes = bundler.append(destination, size);
-  std::memcpy(bytes, &frame, sizeof frame);
-  std::fill(bytes + sizeof frame, bytes + size, 0);
-}
-
-std::uint32_t to_flags(UplinkHistory history) {
-  return static_cast<std::uint32_t>(history) << kUplinkHistoryShift;
+  std::memcpy(bundler.append(destination, sizeof frame), &frame, sizeof frame);
 }
 
 ControlFrame load_frame(std::span<const std::uint8_t> bytes) {
@@ -101,10 +71,7 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
        .flags = (reply.is_forwarding ? kForwardingFlag : 0) |
                 (reply.prefers_others ? kPrefersOthersFlag : 0) |
                 (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0) |
-                (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
-                (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
-                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) | kAcceptsPaddedProbesFlag |
-                to_flags(reply.uplink_history)});
+                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -141,12 +108,7 @@ void append_control(Bundler& bundler, Endpoint destination, const AddressProbe& 
                {.kind = FrameKind::AddressProbe,
                 .host_id = probe.host_id.get_value(),
                 .identifier = probe.token,
-                .argument = probe.public_address.get_value(),
-                .flags = (probe.has_recent_drops ? kRecentDropsFlag : 0) |
-                         (probe.is_padded ? kPaddedFlag : 0) |
-                         (probe.first_dropped_port ? kDropRangeFlag : 0) |
-                         (probe.first_dropped_port.value_or(0) & kDropRangeMask) |
-                         std::uint32_t{probe.packet_size} << kPacketSizeShift});
+                .argument = probe.public_address.get_value()});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const WitnessQuery& query) {
@@ -188,8 +150,7 @@ void append_control(Bundler& bundler, Endpoint destination, const EgressRequest&
   append_frame(bundler, destination, request.revision,
                {.kind = FrameKind::EgressRequest,
                 .host_id = request.host_id.get_value(),
-                .identifier = request.token,
-                .argument = request.unanswered_count});
+                .identifier = request.token});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit) {
@@ -198,13 +159,6 @@ void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& 
                 .host_id = permit.host_id.get_value(),
                 .identifier = permit.token,
                 .argument = permit.probe_destination.get_value()});
-}
-
-void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report) {
-  append_frame(bundler, destination, {},
-               {.kind = FrameKind::UplinkReport,
-                .host_id = report.host_id.get_value(),
-                .flags = to_flags(report.history)});
 }
 
 Probe Frame::get_probe() const {
@@ -226,10 +180,7 @@ ProbeReply Frame::get_probe_reply() const {
           .revision = frame.get_revision(),
           .loops_address_probes = (frame.flags & kLoopsAddressProbesFlag) != 0,
           .membership_digest = static_cast<std::uint32_t>(frame.identifier >> 32U),
-          .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
-          .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
-          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
-          .uplink_history = frame.get_uplink_history()};
+          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0};
 }
 
 Fenced Frame::get_fenced() const {
@@ -252,16 +203,7 @@ BorderNotice Frame::get_border_notice() const {
 
 AddressProbe Frame::get_address_probe() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(),
-          Ipv4Address(frame.argument),
-          frame.identifier,
-          (frame.flags & kRecentDropsFlag) != 0,
-          frame.get_revision(),
-          static_cast<std::uint16_t>(frame.flags >> kPacketSizeShift),
-          (frame.flags & kPaddedFlag) != 0,
-          (frame.flags & kDropRangeFlag) != 0
-              ? std::optional(static_cast<std::uint16_t>(frame.flags & kDropRangeMask))
-              : std::nullopt};
+  return {get_host_id(), Ipv4Address(frame.argument), frame.identifier, frame.get_revision()};
 }
 
 WitnessQuery Frame::get_witness_query() const {
@@ -295,16 +237,12 @@ BorderMember Frame::get_border_member() const {
 
 EgressRequest Frame::get_egress_request() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(), frame.identifier, frame.get_revision(), frame.argument};
+  return {get_host_id(), frame.identifier, frame.get_revision()};
 }
 
 EgressPermit Frame::get_egress_permit() const {
   const ControlFrame frame = load_frame(bytes_);
   return {get_host_id(), frame.identifier, Ipv4Address(frame.argument)};
-}
-
-UplinkReport Frame::get_uplink_report() const {
-  return {get_host_id(), load_frame(bytes_).get_uplink_history()};
 }
 
 std::size_t FrameReader::get_control_frame_size() const {
@@ -313,8 +251,8 @@ std::size_t FrameReader::get_control_frame_size() const {
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   const bool is_valid = header.is_valid() && header.kind >= FrameKind::Probe &&
-                        header.kind <= FrameKind::UplinkReport;
-  return is_valid ? load_frame(remaining_).get_size() : 0;
+                        header.kind <= FrameKind::EgressPermit;
+  return is_valid ? kControlFrameSize : 0;
 }
 
 }  // namespace blocknat::tunnel

@@ -1,6 +1,6 @@
 // The tunnel between agents and borders. A datagram is one Geneve frame, or a bundle: several
 // frames back to back. A data frame ends where its IPv4 packet ends. A control frame has the
-// Geneve O bit, one option and no payload, except for the padding of an AddressProbe.
+// Geneve O bit, one option and no payload.
 #pragma once
 
 #include <cstdint>
@@ -29,27 +29,8 @@ struct Probe {
   bool operator==(const Probe&) const = default;
 };
 
-/// What a border knows of earlier packets from the internet (S10). The first three are ordered by
-/// the strength of their evidence.
-enum class UplinkHistory : std::uint8_t {
-  NoSteadyTraffic,
-  SteadyTraffic,
-  /// Steady traffic has stopped arriving, although packets left.
-  Outage,
-  /// The border may have lost it with its disk, and requests an UplinkReport.
-  Unknown,
-};
-
-/// Agent to border: returns what the borders said before the receiver started.
-struct UplinkReport {
-  HostId host_id;
-  UplinkHistory history = UplinkHistory::NoSteadyTraffic;
-};
-
 /// Border to agent.
 struct ProbeReply {
-  static constexpr Duration kUplinkIdleDelay = 3s;
-
   HostId host_id;
   BorderId border_id;
   /// Copied from the probe.
@@ -64,13 +45,8 @@ struct ProbeReply {
   bool loops_address_probes = false;
   /// See state/membership_digest.h. 0 if the border answers no MembershipQuery.
   std::uint32_t membership_digest = 0;
-  /// No packet from the internet has reached the border for kUplinkIdleDelay.
-  bool is_uplink_idle = false;
-  /// Before that they arrived steadily, and the border has kept sending.
-  bool suspects_uplink_outage = false;
   /// Address probes are on, but the border has no Ethernet next hop to which it could send them.
   bool lacks_router_hop = false;
-  UplinkHistory uplink_history = UplinkHistory::NoSteadyTraffic;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -122,24 +98,13 @@ struct BorderNotice {
 struct AddressProbe {
   /// These bits of `token` select the packet's source address and port, and so its path.
   static constexpr std::uint64_t kPathMask = 0xffff;
-  static constexpr std::uint16_t kMaxPacketSize = 1500;
-  static constexpr std::uint16_t kDropRangeSize = 1024;
 
   HostId host_id;
   Ipv4Address public_address;
   /// Returned unchanged. Anyone can send such a packet, so it must not be predictable.
   std::uint64_t token = 0;
-  /// In an answer: the border may just have dropped other packets for `public_address`.
-  bool has_recent_drops = false;
-  /// In an answer: the revision of the border's installed table.
+  /// In an answer, for an agent of release 0.2.0: the revision of the border's installed table.
   LogPosition revision;
-  /// The size to which the packet is padded, or 0 for the smallest packet.
-  std::uint16_t packet_size = 0;
-  /// In an answer: the frame is as large as a data frame with a packet of `packet_size`.
-  bool is_padded = false;
-  /// With `has_recent_drops`: all of them were to the kDropRangeSize ports from this multiple of
-  /// it.
-  std::optional<std::uint16_t> first_dropped_port;
 
   bool operator==(const AddressProbe&) const = default;
 };
@@ -196,9 +161,6 @@ struct EgressRequest {
   std::uint64_t token = 0;
   /// The host sends on no lease that was revoked at or before this revision.
   LogPosition revision;
-  /// How many more packets the host has sent than received since its last request. The borders do
-  /// not see direct packets, and need this to detect an outage beyond the router (S10).
-  std::uint32_t unanswered_count = 0;
 
   bool operator==(const EgressRequest&) const = default;
 };
@@ -242,7 +204,6 @@ void append_control(Bundler& bundler, Endpoint destination, const MembershipQuer
 void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member);
 void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request);
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit);
-void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -272,7 +233,6 @@ class Frame {
   BorderMember get_border_member() const;
   EgressRequest get_egress_request() const;
   EgressPermit get_egress_permit() const;
-  UplinkReport get_uplink_report() const;
 
  private:
   const DataHeader& get_header() const {

@@ -33,6 +33,7 @@ void declare_gateway(proto::GatewayConfig& config) {
 AgentHarness::AgentHarness() {
   committed.mutable_revision()->set_epoch(1);
   committed.set_vm_leases_enabled(true);
+  committed.set_enabled_features(to_mask(Feature::LongHolds));
   proto::HostConfig& config = *committed.mutable_config();
   config.mutable_host()->set_uid(kHostId.get_value());
   declare_gateway(*config.add_gateways());
@@ -150,6 +151,9 @@ void AgentHarness::send_fenced(const TunneledPacket& request, std::uint64_t bord
 
 void AgentHarness::send_report(HostIndex /*host_index*/, const proto::AgentReport& report) {
   reports.push_back(report);
+  if (commits_long_holds && report.long_hold_batch_id() != 0) {
+    committed.set_long_hold_batch_id(report.long_hold_batch_id());
+  }
   has_unanswered_report_ = true;
 }
 
@@ -194,8 +198,6 @@ void AgentHarness::send_datagrams(std::span<const Datagram> datagrams) {
         pending_probes_.emplace(current_time + probe_delay, std::pair(datagram.peer, last_probe));
       } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
         pending_address_probes_.push_back(frame.get_address_probe());
-      } else if (frame.get_kind() == tunnel::FrameKind::UplinkReport) {
-        reported_uplink_histories.push_back(frame.get_uplink_report().history);
       } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {
         witness_reply_ = frame.get_witness_reply();
       } else if (frame.get_kind() == tunnel::FrameKind::PathCheck) {
@@ -223,15 +225,11 @@ void AgentHarness::answer_pending_messages() {
   if (std::exchange(has_unanswered_report_, false) && is_controller_answering) {
     core->handle_update(0, committed, current_time);
   }
-  for (tunnel::AddressProbe& probe : std::exchange(pending_address_probes_, {})) {
+  for (const tunnel::AddressProbe& probe : std::exchange(pending_address_probes_, {})) {
     const Endpoint border = router_next_hops.empty()
                                 ? Endpoint{}
                                 : router_next_hops[(probe.token >> 8U) % router_next_hops.size()];
-    if (border_replies.contains(border) && probe.packet_size <= max_probe_size) {
-      if (first_dropped_port && border == router_next_hops.front()) {
-        probe.has_recent_drops = true;
-        probe.first_dropped_port = first_dropped_port;
-      }
+    if (border_replies.contains(border)) {
       deliver_frames([&](Bundler& bundler) { tunnel::append_control(bundler, border, probe); });
     }
   }

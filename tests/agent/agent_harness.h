@@ -82,10 +82,8 @@ class AgentHarness : public StubEnvironment, public DatagramSink {
   Duration probe_delay{};
   /// The borders over which the router spreads address probes. A silent one loses its share.
   std::vector<Endpoint> router_next_hops;
-  /// Address probes with a larger `packet_size` are lost.
-  std::size_t max_probe_size = SIZE_MAX;
-  /// The first of `router_next_hops` reports drops in the range that starts with this port.
-  std::optional<std::uint16_t> first_dropped_port;
+  /// Each report's batch of long holds is committed at once.
+  bool commits_long_holds = true;
 
   std::vector<proto::AgentReport> reports;
   std::vector<TunneledPacket> tunneled_packets;
@@ -95,7 +93,6 @@ class AgentHarness : public StubEnvironment, public DatagramSink {
   std::vector<Ipv4Address> path_checks;
   /// The border to which each of `path_checks` was sent.
   std::vector<Endpoint> path_check_destinations;
-  std::vector<tunnel::UplinkHistory> reported_uplink_histories;
   int controller_switch_count = 0;
   int discard_count = 0;
   int checkpoint_count = 0;

@@ -11,7 +11,7 @@ namespace {
 class LongHoldReportTest : public testing::Test, protected AgentHarness {
  protected:
   LongHoldReportTest() {
-    committed.set_enabled_features(committed.enabled_features() | to_mask(Feature::LongHolds));
+    commits_long_holds = false;
     start_with_lease();
     advance_time(2s);
   }
@@ -92,12 +92,19 @@ TEST_F(LongHoldReportTest, ReleaseWaitsForTheLogAlsoAfterACrash) {
   EXPECT_EQ(reports.back().released_leases_size(), 1);
 }
 
-TEST_F(LongHoldReportTest, ReleaseDoesNotWaitWithoutTheFeature) {
-  committed.set_enabled_features(committed.enabled_features() & ~to_mask(Feature::LongHolds));
+TEST_F(LongHoldReportTest, BlockStaysLeasedUntilTheLogCanTakeItsHolds) {
+  const std::uint64_t features = committed.enabled_features();
+  committed.set_enabled_features(features & ~to_mask(Feature::LongHolds));
   commit();
   receive_stream();
   drain_lease();
   EXPECT_EQ(reports.back().long_holds_size(), 0);
+  EXPECT_EQ(get_host().get_translator().list_leases().size(), 1U);
+
+  committed.set_enabled_features(features);
+  commit();
+  advance_time(1s);
+  confirm_last_batch();
   EXPECT_EQ(reports.back().released_leases_size(), 1);
 }
 

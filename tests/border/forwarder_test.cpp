@@ -146,63 +146,6 @@ TEST_F(ForwarderTest, ReturnsAnAddressProbeOnlyThroughTheRouter) {
   EXPECT_EQ(frames[0].second.get_address_probe(), answer);
 }
 
-TEST_F(ForwarderTest, AddressProbeReportsOnlyRecentDropsOfItsAddress) {
-  uplink_.can_loop = true;
-  tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kPublicAddress});
-  deliver_frames(get_host_underlay(kHolder));
-  const auto has_recent_drops = [&] {
-    send_inbound(uplink_.packets.at(0));
-    return take_frames(tunnel::FrameKind::AddressProbe)
-        .at(0)
-        .second.get_address_probe()
-        .has_recent_drops;
-  };
-  RecentDrops& drops = forwarder_.get_recent_drops();
-
-  drops.record_drop(Ipv4Address(kPublicAddress.get_value() + 1), time_);
-  EXPECT_FALSE(has_recent_drops());
-  drops.record_drop(kPublicAddress, time_);
-  EXPECT_TRUE(has_recent_drops());
-  time_ += RecentDrops::kLifetime;
-  EXPECT_FALSE(has_recent_drops());
-  drops.record_drop(time_);
-  EXPECT_TRUE(has_recent_drops());
-}
-
-TEST_F(ForwarderTest, AddressProbeNamesThePortsOfDropsOnlyIfOneRangeHasThemAll) {
-  uplink_.can_loop = true;
-  tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kPublicAddress});
-  deliver_frames(get_host_underlay(kHolder));
-  using Report = std::pair<bool, std::optional<std::uint16_t>>;
-  const auto report_drop = [&](IpProtocol protocol, std::uint16_t port, bool is_fragment = false) {
-    forwarder_.get_recent_drops().record_drop(
-        {.destination = {kPublicAddress, port}, .protocol = protocol, .is_fragment = is_fragment},
-        time_);
-    send_inbound(uplink_.packets.at(0));
-    const auto answer =
-        take_frames(tunnel::FrameKind::AddressProbe).at(0).second.get_address_probe();
-    return Report(answer.has_recent_drops, answer.first_dropped_port);
-  };
-  const Report all_ports(true, std::nullopt);
-
-  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), Report(true, 2048));
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 2048), Report(true, 2048));
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 3071), Report(true, 2048));
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
-  time_ += RecentDrops::kRangeReportDelay;
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), all_ports);
-  time_ += RecentDrops::kLifetime;
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535), Report(true, 64512));
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 65535, /*is_fragment=*/true), all_ports);
-  time_ += RecentDrops::kLifetime + RecentDrops::kRangeReportDelay;
-  EXPECT_EQ(report_drop(IpProtocol::Udp, 1), Report(true, 0));
-  EXPECT_EQ(report_drop(IpProtocol::Icmp, 1), all_ports);
-  time_ += RecentDrops::kLifetime + RecentDrops::kRangeReportDelay;
-  EXPECT_EQ(report_drop(IpProtocol::Tcp, 1), Report(true, 0));
-  EXPECT_EQ(report_drop(IpProtocol::Tcp, 2048), all_ports);
-}
-
 TEST_F(ForwarderTest, AddressProbeReturnsThroughTheRelayOfItsHost) {
   uplink_.can_loop = true;
   const Endpoint peer = get_border_underlay(1);
@@ -218,14 +161,6 @@ TEST_F(ForwarderTest, AddressProbeReturnsThroughTheRelayOfItsHost) {
   deliver_frames(peer);
   EXPECT_EQ(take_frames(tunnel::FrameKind::AddressProbe).at(0).first, get_host_underlay(kHolder));
   EXPECT_EQ(uplink_.packets.size(), 1U);
-}
-
-TEST_F(ForwarderTest, CountsOnlyPacketsFromTheInternetAsSuch) {
-  send_inbound(make_udp_packet(kPublicEndpoint, kPublicEndpoint));
-  send_outbound(kHolder, lease_id_, make_udp_packet(kPublicEndpoint, kPublicEndpoint));
-  EXPECT_EQ(forwarder_.get_counters().internet_batches.get_value(), 0U);
-  send_inbound(make_udp_packet(kServer, {kPublicAddress, 1}));
-  EXPECT_EQ(forwarder_.get_counters().internet_batches.get_value(), 1U);
 }
 
 TEST_F(ForwarderTest, LoopsNoAddressProbeForAnotherHostOrAnExternalAddress) {
@@ -365,19 +300,6 @@ TEST_F(ForwarderTest, RoutesIcmpErrorsByTheQuotedPacket) {
   send_outbound(kHolder, lease_id_, outbound_error);
   send_outbound(kOtherHost, other_lease_id_, outbound_error);
   EXPECT_THAT(uplink_.packets, ElementsAre(outbound_error));
-}
-
-TEST_F(ForwarderTest, OutboundIcmpErrorAwaitsNoAnswer) {
-  send_outbound(kHolder, lease_id_, make_icmp_error(kPublicAddress, reply_));
-  EXPECT_EQ(forwarder_.get_counters().outbound_packets.get_value(), 1U);
-  EXPECT_EQ(forwarder_.get_counters().answerable_packets.get_value(), 0U);
-
-  send_outbound(kHolder, lease_id_, request_);
-  send_outbound(kHolder, lease_id_,
-                test_packets::make_echo_packet({.source = kPublicAddress,
-                                                .destination = kServer.address,
-                                                .identifier = kPublicEndpoint.port}));
-  EXPECT_EQ(forwarder_.get_counters().answerable_packets.get_value(), 2U);
 }
 
 TEST_F(ForwarderTest, HairpinsAnIcmpErrorToTheQuotedSender) {

@@ -28,6 +28,8 @@ struct TranslatorOptions {
   std::uint32_t min_bucket_count = 32;
   /// How long a first packet waits for a grant before it is refused.
   Duration pending_timeout = 500ms;
+  /// From a UDP or ICMP flow's last packet to the end of its hold.
+  Duration min_hold_duration = kMinHoldDuration;
 };
 
 /// A gateway's declared settings.

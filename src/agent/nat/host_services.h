@@ -67,13 +67,11 @@ struct HostServices {
   TranslatorCounters counters;
   OutageClock outages;
   LongHoldTable long_holds;
-  /// See Translator::set_min_hold_duration.
-  Duration min_hold_duration{};
-  Duration exempt_hold_duration{};
   Duration sweep_phase = random.draw_duration(0s, 60s);
   MonotonicTime next_deadline = kNoDeadline;
   bool has_control_update = false;
   bool is_control_plane_reachable = true;
+  bool are_long_holds_enabled = true;
   /// Totals of all VMs, as of each one's last evaluation.
   std::uint32_t pending_cost = 0;
   std::int64_t live_flow_count = 0;

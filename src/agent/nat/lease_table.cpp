@@ -164,21 +164,17 @@ void LeaseTable::record_port_loss(Duration duration, Endpoint endpoint) {
   }
 }
 
-void LeaseTable::record_border_drop(Endpoint first_endpoint, std::uint32_t port_count) {
-  const MonotonicTime current_time = host_.current_time;
-  for (Lease* const lease : list_overlapping_leases(first_endpoint, port_count)) {
-    const MonotonicTime start_time = std::max(std::exchange(lease->border_drop_time, current_time),
-                                              current_time - host_.min_hold_duration);
-    lease->record_port_loss(current_time - start_time, current_time);
-  }
-}
-
 bool LeaseTable::release_if_idle(Lease& lease) {
   const LeaseId lease_id = lease.config.id;
   const Ipv4Address address = lease.config.address;
   if (host_.outages.get_listening_time(address) < lease.hold_end_time ||
       !std::ranges::all_of(
           lease.owners, [&](const Lease::Owner& owner) { return owner.vm->can_release(lease); })) {
+    return false;
+  }
+  if (!host_.are_long_holds_enabled && lease.config.state != LeaseState::Withdrawn &&
+      host_.long_holds.has_unconfirmed_hold({address, lease.config.first_port},
+                                            lease.config.port_count)) {
     return false;
   }
   for (const Lease::Owner& owner : lease.owners) {

@@ -49,8 +49,6 @@ struct Lease {
   /// its end.
   Duration port_loss{};
   MonotonicTime port_loss_time = MonotonicTime::min();
-  /// When a border last reported such a loss.
-  MonotonicTime border_drop_time = MonotonicTime::min();
   /// A datagram may have arrived for ports that nobody owns, so the next holder needs a probation.
   bool has_unowned_stray = false;
   /// An earlier agent's probation did not record the strays of every owner's slice.
@@ -81,8 +79,6 @@ class LeaseTable {
   void record_stray(Lease& lease, const flow::Key& key);
   /// See Translator::record_port_loss.
   void record_port_loss(Duration duration, Endpoint endpoint);
-  /// See Translator::record_border_drop.
-  void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count);
 
   /// Releases the lease if no owner needs it, and returns whether it did.
   bool release_if_idle(Lease& lease);

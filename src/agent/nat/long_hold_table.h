@@ -16,6 +16,9 @@ inline std::uint64_t get_hold_owner(const flow::VmState& state) {
   return combine_hashes(state.vm_id, state.guest_generation) | 1;
 }
 
+/// The owner of no hold.
+inline constexpr std::uint64_t kAnyOtherGuest = 2;
+
 inline Duration get_stream_reuse_delay(const flow::VmState& state) {
   return state.stream_reuse_delay_ms != 0 ? state.stream_reuse_delay_ms * 1ms
                                           : kDefaultStreamReuseDelay;

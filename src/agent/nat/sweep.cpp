@@ -268,12 +268,12 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   const std::int32_t age_ms = control.get_age_ms(start_ms_);
   if (flow.protocol != IpProtocol::Tcp) {
     const Duration probation = control.state == FlowState::Foreign ? range->lease->probation : 0s;
-    const Duration udp_timeout = tables_.get_state().timeouts.udp_ms * 1ms;
-    const Duration min_delay = udp_timeout + hold_ms * 1ms > host_.exempt_hold_duration
-                                   ? host_.min_hold_duration - udp_timeout
-                                   : 0s;
-    return age_ms - range->survey.unconfirmed_ms >
-           std::max<std::int64_t>(hold_ms, to_milliseconds(std::max(probation, min_delay)));
+    const Duration silence = (age_ms - range->survey.unconfirmed_ms) * 1ms;
+    const Duration timeout =
+        tables_.get_state().timeouts.get_idle_timeout_ms(flow.protocol, control.state) * 1ms;
+    return silence > std::max<Duration>(hold_ms * 1ms, probation) &&
+           (timeout + silence > host_.options.min_hold_duration ||
+            host_.long_holds.is_tuple_held(flow.get_key(flow::Direction::Inbound), kAnyOtherGuest));
   }
   if (age_ms <= hold_ms) {
     return false;

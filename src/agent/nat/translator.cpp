@@ -274,12 +274,6 @@ void Translator::record_port_loss(Duration duration, MonotonicTime current_time,
   leases_.record_port_loss(duration, endpoint);
 }
 
-void Translator::record_border_drop(Endpoint first_endpoint, std::uint32_t port_count,
-                                    MonotonicTime current_time) {
-  host_.advance_time(current_time);
-  leases_.record_border_drop(first_endpoint, port_count);
-}
-
 void Translator::poll_signals(MonotonicTime current_time) {
   host_.advance_time(current_time);
   for (const auto& [vm_id, vm] : vms_by_id_) {

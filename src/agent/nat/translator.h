@@ -88,6 +88,8 @@ class Translator {
   void resume_probation(LeaseId lease_id, ProbationProgress progress);
   /// See LongHoldTable::import_holds. Call it before add_lease, or before add_vm in a recovery.
   void import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time);
+  /// While false, the log cannot take long holds, so they keep their blocks leased. Initially true.
+  void set_long_holds_enabled(bool is_enabled) { host_.are_long_holds_enabled = is_enabled; }
   LongHoldTable& get_long_holds() { return host_.long_holds; }
   const LongHoldTable& get_long_holds() const { return host_.long_holds; }
   /// Returns the latest time that a call has passed.
@@ -115,19 +117,6 @@ class Translator {
                            std::optional<Ipv4Address> address = {});
   /// Likewise, for the block of `endpoint` alone.
   void record_port_loss(Duration duration, MonotonicTime current_time, Endpoint endpoint);
-  /// Likewise for the blocks in a range of ports to which a border has just dropped packets. Probes
-  /// only sample that, so it excludes the time since the last call, up to the minimum hold
-  /// duration.
-  void record_border_drop(Endpoint first_endpoint, std::uint32_t port_count,
-                          MonotonicTime current_time);
-  /// Extends the UDP and ICMP holds of each VM by as much as its `udp_timeout` plus `reuse_delay`
-  /// is below `duration`, unless that sum is at most `exempt_duration`. Initially 0.
-  void set_min_hold_duration(Duration duration, Duration exempt_duration) {
-    host_.min_hold_duration = duration;
-    host_.exempt_hold_duration = exempt_duration;
-  }
-  /// Returns the smallest such sum, also of removed VMs with held ports, or Duration::max().
-  Duration get_shortest_udp_hold() const;
   /// Notes an inbound packet that the caller will not deliver. If it is UDP or ICMP, its peer is
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);

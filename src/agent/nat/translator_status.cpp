@@ -53,18 +53,6 @@ std::vector<VmStatus> Translator::list_vms() const {
   return statuses;
 }
 
-Duration Translator::get_shortest_udp_hold() const {
-  Duration duration = Duration::max();
-  for (const std::unique_ptr<Vm>& vm : vms_) {
-    if (vm != nullptr) {
-      const flow::VmState& state = vm->get_tables().get_state();
-      duration =
-          std::min<Duration>(duration, state.timeouts.udp_ms * 1ms + state.reuse_delay_ms * 1ms);
-    }
-  }
-  return duration;
-}
-
 std::vector<PortUsage> Translator::list_port_usage() const {
   std::map<GatewayId, PortUsage> usages;
   for (const auto& [gateway_id, gateway] : gateways_) {

@@ -104,8 +104,8 @@ void append_timeout_warnings(const proto::Gateway& gateway, json::array& warning
     if (const Duration total = (timeout_ms + gateway.reuse_delay_ms()) * 1ms;
         total <= kMaxTransitTime) {
       warnings.emplace_back(fmt::format(
-          "gateway {}: {} plus reuse_delay is {}, but overload can delay a reply by {}; that reply "
-          "could reach another VM",
+          "gateway {}: {} plus reuse_delay is {}, but overload can delay a reply by {}, so each "
+          "hold lasts 1s longer than that",
           gateway.name(), field, format_duration(total), format_duration(kMaxTransitTime)));
     }
   }

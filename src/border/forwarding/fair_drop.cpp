@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "packet/parse.h"
+
 namespace blocknat::border {
 namespace {
 
@@ -40,17 +42,13 @@ void interleave_candidates(std::vector<Candidate>& candidates, std::uint64_t Can
 
 }  // namespace
 
-std::size_t drop_busiest_destinations(std::vector<std::span<std::uint8_t>>& packets,
-                                      const std::function<void(const ParsedPacket&)>& on_drop) {
+std::size_t drop_busiest_destinations(std::vector<std::span<std::uint8_t>>& packets) {
   std::vector<Candidate> candidates(packets.size());
   std::ranges::transform(packets, candidates.begin(), make_candidate);
   interleave_candidates(candidates, &Candidate::port_range_key);
   interleave_candidates(candidates, &Candidate::address_key);
   for (const Candidate& candidate : std::span(candidates).subspan(candidates.size() / 4)) {
     if (candidate.rank != 0) {
-      if (ParsedPacket parsed; parse_packet(*candidate.packet, parsed) == ParseStatus::Ok) {
-        on_drop(parsed);
-      }
       *candidate.packet = {};
     }
   }

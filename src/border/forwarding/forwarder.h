@@ -53,7 +53,6 @@ class Forwarder {
   /// Sends echoes to a few hosts and the witness queries, and expires fragments.
   void handle_timeout(MonotonicTime current_time);
 
-  RecentDrops& get_recent_drops() { return shared_state_.get_recent_drops(); }
   ForwarderCounters& get_counters() { return counters_; }
   const ForwarderCounters& get_counters() const { return counters_; }
 

@@ -17,7 +17,9 @@ inline constexpr std::uint64_t kProbePortCount = 256;
 inline constexpr std::uint64_t kProbeSourceCount = 256;
 static_assert(kProbePortCount * kProbeSourceCount == tunnel::AddressProbe::kPathMask + 1);
 
-/// Padding may follow.
+/// A border of release 0.2.0 pads a probe up to this size.
+inline constexpr std::size_t kMaxLoopedProbeSize = 1500;
+
 struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
   struct BLOCKNAT_WIRE_LAYOUT Payload {
     BigEndian<std::uint32_t> host_id;
@@ -31,7 +33,7 @@ struct BLOCKNAT_WIRE_LAYOUT LoopedProbe {
 
 /// `packet` may be malformed.
 inline bool is_looped_probe(std::span<const std::uint8_t> packet) {
-  if (packet.size() < sizeof(LoopedProbe) || packet.size() > tunnel::AddressProbe::kMaxPacketSize) {
+  if (packet.size() < sizeof(LoopedProbe) || packet.size() > kMaxLoopedProbeSize) {
     return false;
   }
   const auto& probe = view_header<LoopedProbe>(packet.data());
@@ -40,10 +42,9 @@ inline bool is_looped_probe(std::span<const std::uint8_t> packet) {
          probe.ip.protocol == IpProtocol::Udp && probe.udp.source_port.get() < kLoopedProbePort;
 }
 
-/// A padded packet has no DF flag, so it also passes a router with a lower MTU.
 std::vector<std::uint8_t> build_looped_probe(const tunnel::AddressProbe& probe, Ipv4Address source);
 
-/// Returns the answer, which is padded if `packet` is. Requires is_looped_probe(packet).
+/// Returns the answer. Requires is_looped_probe(packet).
 tunnel::AddressProbe parse_looped_probe(std::span<const std::uint8_t> packet);
 
 }  // namespace blocknat::border

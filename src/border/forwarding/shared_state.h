@@ -9,7 +9,6 @@
 
 #include "border/forwarding/echo_window.h"
 #include "border/forwarding/forwarding_table.h"
-#include "border/forwarding/recent_drops.h"
 #include "border/forwarding/relay_table.h"
 #include "border/forwarding/revocation_index.h"
 #include "border/forwarding/unverifiable_datagram_log.h"
@@ -91,30 +90,10 @@ class SharedState {
 
   UnverifiableDatagramLog& get_unverifiable_datagrams() { return unverifiable_datagrams_; }
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
-  RecentDrops& get_recent_drops() { return recent_drops_; }
 
   /// A border is idle while none of its workers, nor its fast path, forwards inbound packets.
   void set_idle(bool is_idle) { is_idle_.store(is_idle, std::memory_order_relaxed); }
   bool is_idle() const { return is_idle_.load(std::memory_order_relaxed); }
-
-  /// See UplinkMonitor.
-  struct UplinkStatus {
-    bool is_idle = false;
-    bool suspects_outage = false;
-  };
-  void set_uplink_status(UplinkStatus status) {
-    uplink_status_.store(status, std::memory_order_relaxed);
-  }
-  UplinkStatus get_uplink_status() const { return uplink_status_.load(std::memory_order_relaxed); }
-  void set_uplink_history(tunnel::UplinkHistory history) { uplink_history_ = history; }
-  tunnel::UplinkHistory get_uplink_history() const { return uplink_history_; }
-  /// Keeps the last report until take_reported_history. Agents repeat theirs.
-  void record_uplink_report(const tunnel::UplinkReport& report) {
-    reported_history_ = report.history;
-  }
-  tunnel::UplinkHistory take_reported_history() {
-    return reported_history_.exchange(tunnel::UplinkHistory::NoSteadyTraffic);
-  }
 
   /// See RelayTable.
   void record_path_check(Ipv4Address host_address, Endpoint peer, MonotonicTime current_time);
@@ -152,11 +131,7 @@ class SharedState {
   RelayTable relay_table_;
   UnverifiableDatagramLog unverifiable_datagrams_;
   WitnessMailbox witness_mailbox_;
-  RecentDrops recent_drops_;
   std::atomic<bool> is_idle_ = false;
-  std::atomic<UplinkStatus> uplink_status_{UplinkStatus{false, false}};
-  std::atomic<tunnel::UplinkHistory> uplink_history_ = tunnel::UplinkHistory::Unknown;
-  std::atomic<tunnel::UplinkHistory> reported_history_ = tunnel::UplinkHistory::NoSteadyTraffic;
 
   std::mutex reassembly_mutex_;
   Reassembler reassembler_{kMaxReassemblyBytes, kReassemblyTimeout, ChecksumPolicy::Require};

@@ -34,8 +34,8 @@ void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease
   lease.set_is_reissued(block.is_reissued);
   if (lease.needs_probation() || block.is_reissued) {
     // Nobody listens to a revoked or free block, so that time does not shorten the probation (S11).
-    lease.set_probation_ms(to_milliseconds(
-        std::max(leases.get_probation_duration(address.address), address.quarantine)));
+    lease.set_probation_ms(to_milliseconds(std::max(
+        {leases.get_probation_duration(address.address), address.quarantine, kMinHoldDuration})));
   }
   const LongHoldLedger& ledger = cluster.get_long_holds();
   ledger.get_holds().visit_holds(

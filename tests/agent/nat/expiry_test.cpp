@@ -59,6 +59,7 @@ using ShortTimeoutTest = TranslatorTest;
 
 TEST_F(ShortTimeoutTest, IdleFlowCostsFewSweepsAndATimeoutStillEndsOnTime) {
   gateway.reuse_delay = gateway.udp_timeout = 1s;
+  options.min_hold_duration = 2s;
   reset_translator();
   grant_blocks(1);
   open_connection({vm});

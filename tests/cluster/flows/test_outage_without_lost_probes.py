@@ -6,7 +6,6 @@ import time
 import pytest
 
 from datagram_flows import DatagramFlow, repeat_in_background
-from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vms, list_leases, wait_for_floors, wait_until_connected
 from tcp_pairs import SERVER_ADDRESS
 
@@ -32,7 +31,7 @@ def open_flow(cluster):
 
 
 def stream_through_outage(cluster, flow, start_outage, reply_count):
-    """Deletes the VM after `reply_count` replies and `start_outage()`. Returns a function that tests its lease."""
+    """Deletes the VM after `reply_count` replies and `start_outage()`. Its block must stay leased."""
     [lease_id] = [lease["id"] for lease in list_leases(cluster, "shop")
                   if lease["first_port"] <= flow.public_endpoint[1] <= lease["last_port"]]
 
@@ -46,16 +45,6 @@ def stream_through_outage(cluster, flow, start_outage, reply_count):
         cluster.apply_manifest(delete=[dict(kind="vm", name="old")])
         time.sleep(OUTAGE_DURATION)
         assert is_leased(), f"lease_id={lease_id} was released while its peer kept sending"
-    return is_leased
-
-
-def test_full_queue_of_a_border(cluster):
-    def set_queue_length(length):
-        cluster.run_in("border-0", "ip", "link", "set", "nat0", "txqueuelen", str(length))
-
-    is_leased = stream_through_outage(cluster, open_flow(cluster), lambda: set_queue_length(0), 40)
-    set_queue_length(8192)
-    wait_until(lambda: not is_leased(), 60, "the release after the outage and the stream have ended")
 
 
 def drop_address_probes(cluster):

@@ -35,7 +35,7 @@ def add_fault_table(cluster, namespace, rules):
 
 
 def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_size=0, extra_address_count=0,
-                        namespace="router", gateway=GATEWAY):
+                        namespace="router", gateway=GATEWAY, add_fault=lambda cluster: None):
     """Deletes the VM `old` while `rules` in `namespace` drop its streams, and returns how many then reach `new`."""
     extra_gateways = [declare_gateway(f"extra-{index}", 10 + index) for index in range(extra_address_count)]
     gateways = [gateway, OTHER_GATEWAY, *extra_gateways]
@@ -54,7 +54,6 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_s
     def send_round():
         for endpoint in list(endpoints):
             server.sendto((b"%d" % endpoint[1]).ljust(payload_size), endpoint)
-        # Unless the fault drops these too, the borders see no outage beyond the router.
         for port in range(1, 9):
             scanner.sendto(b"scan", (GATEWAY["addresses"][0], port))
 
@@ -62,11 +61,11 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_s
         packets = itertools.islice(receive_until_idle(capture, 0.5), 200)
         return {int(packet[UDP_PAYLOAD_OFFSET:]) for packet, _ in packets}
 
-    # Both directions are busy, as the borders' detection of an outage requires.
     with (repeat_in_background(send_round, 0.1),
           repeat_in_background(lambda: sender.sendto(b"request", (SERVER_ADDRESS, 9)), 0.005)):
         time.sleep(2)
         table = add_fault_table(cluster, namespace, rules)
+        add_fault(cluster)
         # A stream that still arrives would keep the block leased.
         arriving_ports = capture_stream_ports(cluster.create_socket("old", socket.SOCK_RAW, socket.IPPROTO_UDP))
         endpoints -= {endpoint for endpoint in endpoints if endpoint[1] in arriving_ports}
@@ -86,6 +85,15 @@ def test_outage_beyond_a_router_that_reports_it(create_cluster, tmp_path):
     stream_count = count_misdeliveries(create_cluster, tmp_path, 2, (
         "iifname internet drop; oifname internet limit rate 2/second reject with icmp net-unreachable; "
         "oifname internet drop"))
+    assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
+
+
+def test_border_restarts_with_an_empty_disk_during_an_outage_beyond_the_router(create_cluster, tmp_path):
+    def restart_border(cluster):
+        cluster.run_cli("dev", "kill", "border-0")
+        cluster.run_cli("dev", "start", "border-0", "--disk", "empty")
+
+    stream_count = count_misdeliveries(create_cluster, tmp_path, 1, "iifname internet drop", add_fault=restart_border)
     assert stream_count == 0, f"stream_count={stream_count} of the VM old reached the VM new"
 
 
