@@ -1,10 +1,12 @@
 #include <boost/json/value.hpp>
 
 #include "base/address.h"
+#include "base/long_hold_set.h"
 #include "base/time.h"
 #include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
+#include "state/resources/defaults.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
 #include "state/resources/vm_prefixes.h"
@@ -81,6 +83,10 @@ json::object encode_resource(const proto::Gateway& gateway) {
     object[option.key] = option.unit == GatewayOption::Unit::Count
                              ? json::value(value)
                              : json::value(format_milliseconds(value));
+  }
+  // Release 0.2.0 rejects the key, so a manifest that does not need it omits it.
+  if (get_stream_reuse_delay(gateway) == kDefaultStreamReuseDelay) {
+    object.erase("stream_reuse_delay");
   }
   object["flow_log"] = gateway.flow_log();
   if (!gateway.denied_destinations().empty()) {

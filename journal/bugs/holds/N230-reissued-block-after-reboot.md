@@ -1,4 +1,6 @@
-# N230: after a reboot, a reissued block passes a previous guest's replies to the next guest (open)
+# N230: after a reboot, a reissued block passes a previous guest's replies to the next guest
+
+Fixed by [long holds](../../decisions/long-holds.md). The rest describes release 0.2.0.
 
 **Found by** an independent tester, a model. In a full pool, a host was powered off while 1,000 UDP peers kept sending. Its VM got its floor block back, and a guest
 with another MAC address took the VM's interface. That guest's flows to the same server received the old streams. No other declared VM is exposed.

@@ -59,7 +59,8 @@ struct Context {
   TcpOptions options;
   /// Unpredictable bits. Needed only for a SYN and by open_flow.
   uint32_t random_bits;
-  /// Needed only if key.is_dns(): the first two bytes of the payload, or 0 if it has fewer.
+  /// The first two bytes of the payload, or 0 if it has fewer. Needed only if key.is_dns(), and by
+  /// open_flow if has_quic_port(key).
   uint16_t query_id;
 
   // Results.

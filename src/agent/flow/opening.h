@@ -225,7 +225,8 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
   if (flow.protocol != IpProtocol::Tcp) {
     set_start_time_ms(flow, control.time_ms);
     // The predecessor's stream may still lack its long hold.
-    control.flags |= flow.control.flags & kHasStream;
+    control.flags |=
+        (flow.control.flags & kHasStream) | detect_quic(context->key, context->query_id);
   }
   if (!publish_record(*context, *record, control)) {
     return static_cast<int>(OpenResult::NeedsSpace);

@@ -17,9 +17,14 @@ inline constexpr uint8_t kIsLastPacketInbound = 0x40;
 /// How many pauses in a row the peer has ended.
 inline constexpr uint8_t kPeerTurnMask = 0x18;
 inline constexpr uint8_t kPeerTurnUnit = 0x08;
-/// QUIC: the ticks in which only one direction has had packets. Otherwise those since the first
-/// reply.
+/// UDP: the flow began with a QUIC Initial packet.
+inline constexpr uint8_t kIsQuic = 0x20;
+/// QUIC: the ticks in which only one direction has had packets.
 inline constexpr uint8_t kTickMask = 0x07;
+/// Otherwise these bits have the ticks since the first reply, and whether the last packet is the
+/// VM's immediate answer to one of the peer.
+inline constexpr uint8_t kReplyTickMask = 0x03;
+inline constexpr uint8_t kIsAcknowledgment = 0x04;
 static_assert((kQueryCountMask & kHasStream) == 0);
 
 /// A tick lasts 128 ms.
@@ -33,10 +38,24 @@ inline constexpr uint32_t kMinStreamIntervalMs = 10;
 inline constexpr uint32_t kMinPauseMs = 250;
 inline constexpr uint32_t kMaxReplyDelayMs = 1000;
 
-/// A QUIC connection ends with a packet of the VM, and its peer gives up if it hears no
-/// acknowledgment (RFC 9000, section 10.1).
-constexpr bool is_quic(const Key& key) {
+constexpr bool has_quic_port(const Key& key) {
   return key.protocol == IpProtocol::Udp && key.remote_port == 443;
+}
+
+/// A QUIC connection ends with a packet of the VM, and its peer gives up if it hears no
+/// acknowledgment (RFC 9000, section 10.1). `first_bytes` of the flow's first payload are the long
+/// header's form, and the start of version 1, version 2 or a draft.
+constexpr uint8_t detect_quic(const Key& key, uint16_t first_bytes) {
+  const uint16_t value = convert_byte_order(first_bytes);
+  const auto version = static_cast<uint8_t>(value);
+  return has_quic_port(key) && value >= 0xc000 &&
+                 (version == 0 || version == 0x6b || version == 0xff)
+             ? kIsQuic
+             : 0;
+}
+
+constexpr bool is_quic(const Key& key, uint32_t flags) {
+  return has_quic_port(key) && (flags & kIsQuic) != 0;
 }
 
 /// The time between a flow's last two packets.
@@ -74,8 +93,10 @@ template <bool IsInbound>
 constexpr uint32_t count_reply_ticks(uint32_t tick_count, const PacketGap& gap, bool is_opening) {
   const bool is_stream = IsInbound && ((gap.has_same_direction && gap.separates_replies()) ||
                                        gap.duration_ms > kMaxReplyDelayMs);
-  return (is_opening ? 0 : limit_count(tick_count + gap.tick_count, kTickMask)) |
-         (is_stream ? kHasStream : 0);
+  const bool is_acknowledgment =
+      !IsInbound && !gap.has_same_direction && gap.duration_ms < kMinStreamIntervalMs;
+  return (is_opening ? 0 : limit_count(tick_count + gap.tick_count, kReplyTickMask)) |
+         (is_acknowledgment ? kIsAcknowledgment : 0) | (is_stream ? kHasStream : 0);
 }
 
 template <bool IsInbound>
@@ -104,8 +125,8 @@ constexpr uint8_t add_stream_evidence(const Key& key, Control old_control, uint3
     return old_control.flags;
   }
   const uint32_t tick_flags =
-      is_quic(key) ? count_quic_ticks<kIsInbound>(flags & kTickMask, gap)
-                   : count_reply_ticks<kIsInbound>(flags & kTickMask, gap, is_opening);
+      is_quic(key, flags) ? count_quic_ticks<kIsInbound>(flags & kTickMask, gap)
+                          : count_reply_ticks<kIsInbound>(flags & kReplyTickMask, gap, is_opening);
   return static_cast<uint8_t>(
       (flags & ~uint32_t{kIsLastPacketInbound | kPeerTurnMask | kTickMask}) |
       (kIsInbound ? kIsLastPacketInbound : 0) | tick_flags |
@@ -125,20 +146,21 @@ inline bool may_have_stream(Flow& flow, bool is_ending, uint32_t time_ms) {
            static_cast<int32_t>(control.time_ms - get_start_time_ms(flow)) >=
                static_cast<int32_t>(kMinSustainedTickCount << kTickShift);
   }
-  const uint32_t tick_count = control.flags & kTickMask;
-  if (is_quic(key)) {
-    return tick_count == kTickMask;
+  if (is_quic(key, control.flags)) {
+    return (control.flags & kTickMask) == kTickMask;
   }
-  if (tick_count < kMinSustainedTickCount) {
+  if ((control.flags & kReplyTickMask) < kMinSustainedTickCount) {
     return false;
   }
   const bool is_active = control.get_age_ms(time_ms) <= static_cast<int32_t>(kMaxReplyDelayMs);
-  if (is_active && is_ending) {
-    return true;
+  const bool awaits_packet = (control.flags & kIsLastPacketInbound) == 0;
+  if (!is_active || is_ending) {
+    return awaits_packet || is_active;
   }
-  // The last packet of a live UDP flow counts at once, so that its hold outlasts the host.
-  return (control.flags & kIsLastPacketInbound) == 0 &&
-         (!is_active || key.protocol == IpProtocol::Udp);
+  // The last packet of a live UDP flow counts at once, so that its hold outlasts the host. A ping
+  // and a request to port 443, which are frequent, first get the time for a reply.
+  return awaits_packet && key.protocol == IpProtocol::Udp &&
+         (!has_quic_port(key) || (control.flags & kIsAcknowledgment) != 0);
 }
 
 }  // namespace blocknat::flow

@@ -56,7 +56,8 @@ void read_packet(flow::Context& context, const std::uint8_t* packet, const Parse
       context.options = read_tcp_options(header, find_tcp_options(header, tcp.get_header_length()));
     }
   } else if (const std::uint32_t offset = parsed.ip_header_length + sizeof(UdpHeader);
-             context.key.is_dns() && offset + sizeof context.query_id <= parsed.total_length) {
+             context.key.protocol == IpProtocol::Udp &&
+             offset + sizeof context.query_id <= parsed.total_length) {
     std::memcpy(&context.query_id, packet + offset, sizeof context.query_id);
   }
 }

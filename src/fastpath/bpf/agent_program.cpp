@@ -239,6 +239,7 @@ bool is_daemon_dead(const AgentSettings& settings, const PacketState& state) {
 
 /// The flow::FlowAccessor of the program.
 struct KernelFlows {
+  __sk_buff& buffer;
   const AgentSettings& settings;
   PacketState& state;
 
@@ -246,7 +247,13 @@ struct KernelFlows {
     return static_cast<flow::Verdict>(track_outbound(&state.context));
   }
   [[gnu::nodebug]] flow::OpenResult open_flow() const {
-    return static_cast<flow::OpenResult>(open_outbound(&state.context));
+    flow::Context& context = state.context;
+    if (flow::has_quic_port(context.key) &&
+        state.length >= kMinPacketSize + sizeof context.query_id) {
+      call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kEthernetHeaderSize + kMinPacketSize,
+                                           &context.query_id, sizeof context.query_id);
+    }
+    return static_cast<flow::OpenResult>(open_outbound(&context));
   }
   [[gnu::nodebug]] bool can_defer_packet() const { return !is_daemon_dead(settings, state); }
 };
@@ -383,7 +390,7 @@ int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& p
     context.random_bits = call_helper<BPF_FUNC_get_prandom_u32, uint32_t>();
   }
   const flow::FlowDecision decision =
-      flow::resolve_outbound_flow(KernelFlows{settings, state}, context, *vm);
+      flow::resolve_outbound_flow(KernelFlows{buffer, settings, state}, context, *vm);
   if (decision == flow::FlowDecision::Opened) {
     increment_counter(&ProgramCounters::opened_flows);
   } else if (decision != flow::FlowDecision::Forward) {

@@ -22,7 +22,8 @@ class LongHoldTest : public TranslatorTest {
     const Endpoint client{kVmAddress, ++last_client_port};
     std::istringstream words(script);
     for (std::string word; words >> word;) {
-      const Bytes payload(12, word.size() > 1 ? word[1] : 'a');
+      const Bytes payload =
+          word == ">Initial" ? Bytes{0xc3, 0, 0, 0, 1} : Bytes(12, word.size() > 1 ? word[1] : 'a');
       if (word[0] == '>') {
         const auto packet = send_outbound(vm, make_datagram(client, server, payload));
         ASSERT_TRUE(packet.has_value());
@@ -92,9 +93,10 @@ constexpr Pattern kPatterns[] = {
     {"DnsWithADuplicate", 53, ">a 20 <a <a", false},
     {"DnsWithALateAnswer", 53, ">a 1500 >a 20 <a 300 <a", false},
     {"DnsWithALostAnswer", 53, ">a >b 20 <a 5000 >b 20 <b", false},
-    {"Quic", 443, "> 30 < < < > > 30 < 20 < > 30 < < > 30 < < > >", false},
-    {"QuicWithASlowResponse", 443, "> 30 < > 30 < 3000 < < 5 > >", false},
-    {"QuicThatClosesWhenIdle", 443, "> 30 < > 30 < < > 30000 >", false},
+    {"Quic", 443, ">Initial 30 < < < > > 30 < 20 < > 30 < < > 30 < < > >", false},
+    {"QuicWithASlowResponse", 443, ">Initial 30 < > 30 < 3000 < < 5 > >", false},
+    {"QuicThatClosesWhenIdle", 443, ">Initial 30 < > 30 < < > 30000 >", false},
+    {"RequestsToTheQuicPortWithoutQuic", 443, "> 900 < 100 > 900 < 300 > 900 < 300 > 900 <", false},
     {"OneWay", 4000, "> < 500 < 500 <", true},
     {"Brief", 4000, "> < 20 <", true},
     {"OneLatePacket", 4000, "> 5000 <", true},
@@ -105,9 +107,10 @@ constexpr Pattern kPatterns[] = {
     {"RepeatedEchoReplies", 0, "> < 500 <", true},
     {"OneWayFromTheDnsPort", 53, ">a <a 500 <b", true},
     {"AcknowledgedFromTheDnsPort", 53, ">a <b >a 400 <b >a", true},
-    {"OneWayFromTheQuicPort", 443, "> < 500 < 500 < 500 < 10 >", true},
-    {"AcknowledgedFromTheQuicPort", 443, "> < > 400 < > 400 < > 400 < >", true},
-    {"KeepalivesToTheQuicPort", 443, "> < > 25000 > 25000 >", true},
+    {"OneWayFromTheQuicPort", 443, ">Initial < 500 < 500 < 500 < 10 >", true},
+    {"AcknowledgedFromTheQuicPort", 443, ">Initial < > 400 < > 400 < > 400 < >", true},
+    {"AcknowledgedOnTheQuicPortWithoutQuic", 443, "> < > 50 < > 100 < > 50 < > 100 < >", true},
+    {"KeepalivesToTheQuicPort", 443, ">Initial < > 25000 > 25000 >", true},
 };
 
 class StreamEvidenceTest : public LongHoldTest, public testing::WithParamInterface<Pattern> {};
@@ -161,6 +164,18 @@ TEST_F(LongHoldTest, TwoWayFlowThatIsInterruptedGetsAHold) {
   replace_guest();
   advance_time(kHoldDuration);
   EXPECT_EQ(count_usable_ports(), 63U);
+}
+
+TEST_F(LongHoldTest, AcknowledgedStreamIsHeldWhileItIsLive) {
+  for (const std::uint16_t remote_port : {4000, 443}) {
+    std::string script = ">";
+    for (int index = 0; index < 100; ++index) {
+      script += " 50 < >";
+    }
+    const std::uint64_t old_count = translator->get_long_holds().get_started_count();
+    play_flow(script, remote_port);
+    EXPECT_EQ(translator->get_long_holds().get_started_count(), old_count + 1);
+  }
 }
 
 TEST_F(LongHoldTest, EvidenceSurvivesARestartBeforeTheHoldIsSaved) {
