@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
-#include "agent/first_packet_log.h"
 #include "agent/nat/status.h"
 #include "base/ids.h"
 #include "protocol/control.pb.h"
@@ -18,6 +18,16 @@ namespace blocknat::agent {
 
 /// A host's position in its AgentCore.
 using HostIndex = std::uint32_t;
+
+/// A translated packet for which is_repeatable_packet holds.
+struct FirstPacket {
+  MonotonicTime send_time;
+  HostId host_id;
+  LeaseId lease_id;
+  std::span<const std::uint8_t> bytes;
+};
+
+using FirstPacketVisitor = std::function<void(const FirstPacket&)>;
 
 /// The hosts' sessions to the controllers, and the requests that arrive on them.
 class ControlChannel {

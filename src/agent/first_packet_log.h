@@ -1,25 +1,15 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <span>
 #include <vector>
 
+#include "agent/environment.h"
 #include "agent/first_packet.h"
 #include "base/ids.h"
 #include "base/time.h"
 
 namespace blocknat::agent {
-
-/// A translated packet for which is_repeatable_packet holds.
-struct FirstPacket {
-  MonotonicTime send_time;
-  HostId host_id;
-  LeaseId lease_id;
-  std::span<const std::uint8_t> bytes;
-};
-
-using FirstPacketVisitor = std::function<void(const FirstPacket&)>;
 
 /// Keeps the first packets that the daemon itself has recently sent.
 class FirstPacketLog {

@@ -266,7 +266,7 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
   // An agent without an incarnation attaches its VMs too, so that it can refuse explicitly.
   if (has_new_config || change != Registration::Change::None) {
     apply_tunnel_config();
-    if (usage_.record_removed_vms(*this, view_.get_config(), current_time)) {
+    if (usage_.record_removed_vms(get_components(), view_.get_config(), current_time)) {
       scheduler_.request_statistics();
     }
     vms_.apply_config(view_.get_config(), current_time);
@@ -320,7 +320,7 @@ void HostAgent::accept_queries(const proto::AgentUpdate& update, MonotonicTime c
     if (!query.request.ParseFromString(message.request())) {
       continue;
     }
-    query.cost = estimate_query_cost(*this, query.request);
+    query.cost = estimate_query_cost(get_components(), query.request);
     if (query.cost <= QueryScheduler::kNegligibleCost) {
       add_query_result(query, current_time);
     } else {
@@ -333,7 +333,8 @@ void HostAgent::add_query_result(const QueryScheduler::Query& query, MonotonicTi
   if (query_results_.size() < kMaxQueryResultCount) {
     proto::AgentQueryResult& result = query_results_.emplace_back();
     result.set_query_id(query.query_id);
-    result.set_response(answer_query(*this, query.request, current_time).SerializeAsString());
+    result.set_response(
+        answer_query(get_components(), query.request, current_time).SerializeAsString());
     scheduler_.request_immediate_report();
   }
 }
@@ -392,8 +393,9 @@ void HostAgent::send_report(MonotonicTime current_time) {
   for (proto::AgentQueryResult& result : std::exchange(query_results_, {})) {
     *report.add_query_results() = std::move(result);
   }
-  if (scheduler_.are_statistics_due(current_time) || usage_.has_regained_border(*this)) {
-    report.set_statistics(usage_.summarize_usage(*this, current_time).SerializeAsString());
+  if (scheduler_.are_statistics_due(current_time) || usage_.has_regained_border(get_components())) {
+    report.set_statistics(
+        usage_.summarize_usage(get_components(), current_time).SerializeAsString());
   }
   const RequestStatus status = get_request_status(current_time);
   scheduler_.record_report(status, current_time);

@@ -121,7 +121,12 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   DirectEgress& get_egress() { return egress_; }
   const AddressMonitor& get_addresses() const { return losses_.get_addresses(); }
   ReplyLossTracker& get_losses() { return losses_; }
-  const RefusalTimes& get_refusal_times() const { return refusal_times_; }
+  HostComponents get_components() const {
+    return {translator_,          vms_,
+            refusal_times_,       get_addresses(),
+            services_.borders,    services_.environment,
+            services_.environment};
+  }
   const HostCounters& get_counters() const { return counters_; }
   const SharedServices& get_services() const { return services_; }
 

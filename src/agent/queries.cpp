@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "agent/host_agent.h"
+#include "agent/usage_reporter.h"
 
 namespace blocknat::agent {
 namespace {
@@ -33,11 +33,11 @@ proto::FlowEntry to_flow_entry(const nat::FlowInfo& flow) {
   return entry;
 }
 
-VmSet select_vms(const HostAgent& host, const proto::DiagnosticsRequest& request) {
+VmSet select_vms(const HostComponents& host, const proto::DiagnosticsRequest& request) {
   const boost::unordered_flat_set<std::uint32_t> visible_gateway_ids(
       request.visible_gateway_ids().begin(), request.visible_gateway_ids().end());
   VmSet vm_ids;
-  for (const auto& [vm_id, attachment] : host.get_vms().get_attachments()) {
+  for (const auto& [vm_id, attachment] : host.vms.get_attachments()) {
     if (matches_filter(request.vm_id(), vm_id.get_value()) &&
         matches_filter(request.gateway_id(), attachment.vm.gateway_uid()) &&
         (visible_gateway_ids.empty() ||
@@ -94,7 +94,7 @@ bool matches_idle_filter(const proto::IdleFlowFilter& filter, const nat::FlowInf
 }
 
 /// Returns the VMs whose flows may count toward `affected_flows`.
-VmSet select_affected_vms(const HostAgent& host, const proto::DiagnosticsRequest& request) {
+VmSet select_affected_vms(const HostComponents& host, const proto::DiagnosticsRequest& request) {
   std::set<GatewayId> gateway_ids;
   for (const proto::IdleFlowFilter& filter : request.affected_idle_flows()) {
     gateway_ids.emplace(filter.gateway_id());
@@ -102,14 +102,14 @@ VmSet select_affected_vms(const HostAgent& host, const proto::DiagnosticsRequest
   if (!request.affected_addresses().empty()) {
     const std::set<std::uint32_t> addresses(request.affected_addresses().begin(),
                                             request.affected_addresses().end());
-    for (const nat::LeaseConfig& lease : host.get_translator().list_leases()) {
+    for (const nat::LeaseConfig& lease : host.translator.list_leases()) {
       if (addresses.contains(lease.address.get_value())) {
         gateway_ids.insert(lease.gateway_id);
       }
     }
   }
   VmSet vm_ids(request.affected_vm_ids().begin(), request.affected_vm_ids().end());
-  for (const auto& [vm_id, attachment] : host.get_vms().get_attachments()) {
+  for (const auto& [vm_id, attachment] : host.vms.get_attachments()) {
     if (gateway_ids.contains(GatewayId(attachment.vm.gateway_uid()))) {
       vm_ids.insert(vm_id.get_value());
     }
@@ -117,7 +117,7 @@ VmSet select_affected_vms(const HostAgent& host, const proto::DiagnosticsRequest
   return vm_ids;
 }
 
-std::uint64_t count_affected_flows(const HostAgent& host,
+std::uint64_t count_affected_flows(const HostComponents& host,
                                    const proto::DiagnosticsRequest& request) {
   const VmSet vm_ids(request.affected_vm_ids().begin(), request.affected_vm_ids().end());
   const boost::unordered_flat_set<std::uint32_t> addresses(request.affected_addresses().begin(),
@@ -129,7 +129,7 @@ std::uint64_t count_affected_flows(const HostAgent& host,
   std::uint64_t flow_count = 0;
   for (const std::uint64_t vm_id : select_affected_vms(host, request)) {
     const bool is_vm_affected = vm_ids.contains(vm_id);
-    host.get_translator().visit_vm_flows(VmId(vm_id), [&](const nat::FlowInfo& flow) {
+    host.translator.visit_vm_flows(VmId(vm_id), [&](const nat::FlowInfo& flow) {
       const auto filter = idle_filters.find(flow.gateway_id);
       flow_count += (filter != idle_filters.end() && matches_idle_filter(*filter->second, flow)) ||
                     is_vm_affected || addresses.contains(flow.public_endpoint.address.get_value());
@@ -141,11 +141,11 @@ std::uint64_t count_affected_flows(const HostAgent& host,
 
 }  // namespace
 
-proto::DiagnosticsResponse answer_query(const HostAgent& host,
+proto::DiagnosticsResponse answer_query(const HostComponents& host,
                                         const proto::DiagnosticsRequest& request,
                                         MonotonicTime current_time) {
   proto::DiagnosticsResponse response;
-  const nat::Translator& translator = host.get_translator();
+  const nat::Translator& translator = host.translator;
   const VmSet vm_ids = select_vms(host, request);
   if (request.include_vms()) {
     for (proto::VmUsage& usage : list_vm_usage(host, current_time)) {
@@ -163,16 +163,16 @@ proto::DiagnosticsResponse answer_query(const HostAgent& host,
   }
   response.set_affected_flows(count_affected_flows(host, request));
   response.set_supports_idle_flow_filters(true);
-  response.set_reachable_borders(host.get_services().borders.count_forwarding_borders());
-  for (const Ipv4Address address : host.get_addresses().list_dropped_addresses()) {
+  response.set_reachable_borders(host.borders.count_forwarding_borders());
+  for (const Ipv4Address address : host.addresses.list_dropped_addresses()) {
     response.add_dropped_addresses(address.get_value());
   }
-  host.get_services().environment.exchange_resets(request, response);
-  *response.mutable_reload() = host.get_services().environment.request_reload(request.reload_id());
+  host.devices.exchange_resets(request, response);
+  *response.mutable_reload() = host.control.request_reload(request.reload_id());
   return response;
 }
 
-Duration estimate_query_cost(const HostAgent& host, const proto::DiagnosticsRequest& request) {
+Duration estimate_query_cost(const HostComponents& host, const proto::DiagnosticsRequest& request) {
   constexpr Duration kRecordScanCost = 30ns;
   constexpr Duration kFlowEncodingCost = 500ns;
   constexpr Duration kDestinationSampleCost = 200ns;
@@ -182,7 +182,7 @@ Duration estimate_query_cost(const HostAgent& host, const proto::DiagnosticsRequ
   const VmSet affected_vm_ids = select_affected_vms(host, request);
   std::int64_t remaining_flow_count = std::min(request.max_flows(), kMaxEntryCount);
   Duration cost{};
-  for (const nat::VmStatus& vm : host.get_translator().list_vms()) {
+  for (const nat::VmStatus& vm : host.translator.list_vms()) {
     const std::int64_t live_count = vm.live_flow_count;
     const std::int64_t record_count = live_count + vm.held_tuple_count;
     if (affected_vm_ids.contains(vm.config.id.get_value())) {

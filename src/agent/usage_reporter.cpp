@@ -4,7 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "agent/host_agent.h"
 #include "protocol/statistics.h"
 
 namespace blocknat::agent {
@@ -64,40 +63,39 @@ bool has_only_id(const proto::VmUsage& usage) {
 
 }  // namespace
 
-std::vector<proto::VmUsage> list_vm_usage(const HostAgent& host, MonotonicTime current_time) {
+std::vector<proto::VmUsage> list_vm_usage(const HostComponents& host, MonotonicTime current_time) {
   std::vector<proto::VmUsage> usages;
-  for (const auto& [vm_id, attachment] : host.get_vms().get_attachments()) {
+  for (const auto& [vm_id, attachment] : host.vms.get_attachments()) {
     if (!attachment.error.empty()) {
       usages.emplace_back().set_vm_id(vm_id.get_value());
       usages.back().set_attachment_error(attachment.error);
     }
   }
-  std::vector<nat::VmStatus> vms = host.get_translator().list_vms();
+  std::vector<nat::VmStatus> vms = host.translator.list_vms();
   std::ranges::sort(vms, std::greater(), [](const nat::VmStatus& vm) {
     return std::pair(vm.refusals.get_total(), vm.live_flow_count + vm.held_tuple_count);
   });
   for (const nat::VmStatus& vm : vms) {
     usages.push_back(to_vm_usage(vm, current_time));
-    for (const auto& [reason, time] : host.get_refusal_times().find_times(vm)) {
+    for (const auto& [reason, time] : host.refusal_times.find_times(vm)) {
       if (reason != vm.last_refusal_reason) {
         (*usages.back().mutable_earlier_refusal_ms())[std::string(to_string(reason))] =
             to_milliseconds(std::max(vm.last_refusal_time - time, Duration{}));
       }
     }
     if (const std::optional<MonotonicTime> time =
-            std::max(host.get_refusal_times().find_spoofed_time(vm, current_time),
-                     host.get_services().environment.find_undeclared_request_time(vm.config.id))) {
+            std::max(host.refusal_times.find_spoofed_time(vm, current_time),
+                     host.devices.find_undeclared_request_time(vm.config.id))) {
       usages.back().set_last_spoofed_age_ms(
           to_milliseconds(std::max(current_time - *time, Duration{})));
     }
-    usages.back().set_attachment_error(
-        host.get_services().environment.get_device_error(vm.config.id));
+    usages.back().set_attachment_error(host.devices.get_device_error(vm.config.id));
   }
-  host.get_services().environment.add_queue_drops(usages, current_time);
+  host.devices.add_queue_drops(usages, current_time);
   return usages;
 }
 
-bool UsageReporter::record_removed_vms(const HostAgent& host, const proto::HostConfig& config,
+bool UsageReporter::record_removed_vms(const HostComponents& host, const proto::HostConfig& config,
                                        MonotonicTime current_time) {
   std::set<VmId> declared_ids;
   for (const proto::Vm& vm : config.vms()) {
@@ -105,7 +103,7 @@ bool UsageReporter::record_removed_vms(const HostAgent& host, const proto::HostC
     removed_vms_.erase(VmId(vm.attachment_id()));
   }
   const std::size_t previous_count = removed_vms_.size();
-  for (nat::VmStatus& status : host.get_translator().list_vms()) {
+  for (nat::VmStatus& status : host.translator.list_vms()) {
     if (const VmId vm_id = status.config.id; !declared_ids.contains(vm_id)) {
       status.live_flow_count = status.held_tuple_count = 0;
       removed_vms_[vm_id] = {std::move(status), current_time + kFinalCounterRetention};
@@ -119,7 +117,8 @@ bool UsageReporter::record_removed_vms(const HostAgent& host, const proto::HostC
   return has_removed_vm;
 }
 
-proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, MonotonicTime current_time) {
+proto::HostUsage UsageReporter::summarize_usage(const HostComponents& host,
+                                                MonotonicTime current_time) {
   std::erase_if(removed_vms_,
                 [&](const auto& entry) { return current_time >= entry.second.expiry_time; });
   std::vector<proto::VmUsage> usages = list_vm_usage(host, current_time);
@@ -128,8 +127,8 @@ proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, Monotonic
   }
   std::erase_if(usages, has_only_id);
   proto::HostUsage host_usage;
-  for (const nat::VmStatus& vm : host.get_translator().list_vms()) {
-    refusal_summary_.record_refusals(vm.config.gateway_id, host.get_refusal_times().find_times(vm));
+  for (const nat::VmStatus& vm : host.translator.list_vms()) {
+    refusal_summary_.record_refusals(vm.config.gateway_id, host.refusal_times.find_times(vm));
   }
   refusal_summary_.add_summary(current_time, host_usage);
   std::size_t encoded_size = kFieldOverhead + host_usage.ByteSizeLong();
@@ -141,16 +140,15 @@ proto::HostUsage UsageReporter::summarize_usage(const HostAgent& host, Monotonic
     *host_usage.add_vms() = std::move(usage);
   }
   host_usage.set_is_complete(encoded_size <= kMaxStatisticsBytes);
-  host_usage.set_reaches_forwarding_border(
-      reaches_forwarding_border(host.get_services().borders, current_time));
-  update_borderless_count(host.get_services().borders);
+  host_usage.set_reaches_forwarding_border(reaches_forwarding_border(host.borders, current_time));
+  update_borderless_count(host.borders);
   host_usage.set_lacks_border(borderless_count_ == kMinBorderlessCount);
   return host_usage;
 }
 
-bool UsageReporter::has_regained_border(const HostAgent& host) const {
+bool UsageReporter::has_regained_border(const HostComponents& host) const {
   return borderless_count_ == kMinBorderlessCount &&
-         host.get_services().borders.get_last_reply_time() != last_reply_time_;
+         host.borders.get_last_reply_time() != last_reply_time_;
 }
 
 void UsageReporter::update_borderless_count(const BorderMonitor& borders) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/host_components.h"
 #include "agent/nat/status.h"
 #include "agent/refusal_summary.h"
 #include "protocol/control.pb.h"
@@ -11,11 +12,8 @@
 
 namespace blocknat::agent {
 
-class BorderMonitor;
-class HostAgent;
-
 /// Returns the VMs that could not be attached, then the others by refusals and by ports in use.
-std::vector<proto::VmUsage> list_vm_usage(const HostAgent& host, MonotonicTime current_time);
+std::vector<proto::VmUsage> list_vm_usage(const HostComponents& host, MonotonicTime current_time);
 
 /// Builds the statistics of one host's reports.
 class UsageReporter {
@@ -25,13 +23,13 @@ class UsageReporter {
 
   /// Keeps the final counters of the VMs that `config` lacks, and returns whether there are any.
   /// Call it before `config` is applied.
-  bool record_removed_vms(const HostAgent& host, const proto::HostConfig& config,
+  bool record_removed_vms(const HostComponents& host, const proto::HostConfig& config,
                           MonotonicTime current_time);
   /// The encoding of the result is not empty, and takes at most kMaxStatisticsBytes.
-  proto::HostUsage summarize_usage(const HostAgent& host, MonotonicTime current_time);
+  proto::HostUsage summarize_usage(const HostComponents& host, MonotonicTime current_time);
   /// Returns true if the last summary says that the host lacks a border, and one has answered
   /// since.
-  bool has_regained_border(const HostAgent& host) const;
+  bool has_regained_border(const HostComponents& host) const;
 
  private:
   struct RemovedVm {

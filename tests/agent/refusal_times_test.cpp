@@ -25,7 +25,7 @@ TEST_F(RefusalTimesTest, DatesAReasonThatAnotherOneHasFollowed) {
   commit();
   ASSERT_FALSE(send_request(4001));
   const auto get_interval = [this] {
-    const proto::VmUsage usage = list_vm_usage(*core->get_hosts().at(0), current_time).at(0);
+    const proto::VmUsage usage = list_vm_usage(get_host().get_components(), current_time).at(0);
     EXPECT_EQ(usage.last_refusal_reason(), "vm_suspended");
     return usage.earlier_refusal_ms().at("forbidden_destination") * 1ms;
   };
@@ -43,7 +43,9 @@ TEST_F(RefusalTimesTest, DatesAReasonThatAnotherOneHasFollowed) {
 TEST_F(RefusalTimesTest, DatesTheLastPacketFromAnUndeclaredAddress) {
   start_with_lease();
   advance_time(10s);
-  const auto get_usage = [this] { return list_vm_usage(get_host(), current_time).at(0); };
+  const auto get_usage = [this] {
+    return list_vm_usage(get_host().get_components(), current_time).at(0);
+  };
   EXPECT_FALSE(get_usage().has_last_spoofed_age_ms());
   for (int round = 0; round < 2; ++round) {
     std::array<std::uint8_t, 100> buffer{};
