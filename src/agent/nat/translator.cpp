@@ -8,71 +8,31 @@
 #include "base/check.h"
 
 namespace blocknat::nat {
-namespace {
-
-/// After this many VMs, packets get their turn.
-constexpr std::size_t kMaxVmsPerTimeout = 8;
-
-}  // namespace
 
 Translator::Translator(const TranslatorOptions& options, TableStore& store, TranslatorSink& sink,
                        MonotonicTime current_time)
-    : host_(options, store, sink, current_time), vms_(1), leases_(host_) {
+    : host_(options, store, sink, current_time), leases_(host_), vms_(host_, leases_) {
   BLOCKNAT_CHECK(std::min(options.tunnel_mtu, options.vm_mtu) >= kMaxUnfragmentedLength,
                  "tunnel_mtu={} vm_mtu={}", options.tunnel_mtu, options.vm_mtu);
-  for (const VmIndex vm_index : store.list_vms()) {
-    Vm& vm = insert_vm(vm_index, *store.find_state(vm_index));
-    vms_by_id_[vm.get_id()] = &vm;
-    is_recovering_ = true;
-  }
+  is_recovering_ = !vms_.get_current_vms().empty();
 }
-
-Translator::~Translator() = default;
 
 void Translator::finish_recovery(MonotonicTime current_time) {
   host_.advance_time(current_time);
-  for (const std::unique_ptr<Vm>& vm : vms_) {
-    if (vm != nullptr && !vm->has_guest()) {
-      vm->detach_guest();
+  vms_.visit_all_vms([](Vm& vm) {
+    if (!vm.has_guest()) {
+      vm.detach_guest();
     }
-  }
+  });
   host_.store.finish_recovery();
   is_recovering_ = false;
   request_evaluations(current_time);
 }
 
-Vm* Translator::find_vm(VmId vm_id) const {
-  const auto entry = vms_by_id_.find(vm_id);
-  return entry != vms_by_id_.end() ? entry->second : nullptr;
-}
-
-Vm& Translator::insert_vm(VmIndex vm_index, flow::VmState& state) {
-  vms_.resize(std::max<std::size_t>(vms_.size(), vm_index + 1));
-  return *(vms_[vm_index] = std::make_unique<Vm>(host_, leases_, vm_index, state));
-}
-
 std::vector<const flow::VmState*> Translator::list_vm_states() const {
   std::vector<const flow::VmState*> states;
-  for (const std::unique_ptr<Vm>& vm : vms_) {
-    if (vm != nullptr) {
-      states.push_back(&vm->get_tables().get_state());
-    }
-  }
+  vms_.visit_all_vms([&](const Vm& vm) { states.push_back(&vm.get_tables().get_state()); });
   return states;
-}
-
-void Translator::destroy_vm(Vm& vm) {
-  if (vm_destruction_handler_) {
-    vm_destruction_handler_();
-  }
-  vm.add_counters(host_.counters);
-  host_.counters.live_flow_count = host_.counters.held_tuple_count = 0;
-  leases_.remove_owner(vm);
-  vm.destroy_tables();
-  if (find_vm(vm.get_id()) == &vm) {
-    vms_by_id_.erase(vm.get_id());
-  }
-  vms_[vm.get_index()].reset();
 }
 
 void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_time) {
@@ -80,7 +40,7 @@ void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_
   if (std::exchange(gateways_[config.id], config) == config) {
     return;
   }
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (vm->get_gateway_id() == config.id) {
       vm->set_gateway(config);
     }
@@ -90,7 +50,7 @@ void Translator::set_gateway(const GatewayConfig& config, MonotonicTime current_
 void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time) {
   host_.advance_time(current_time);
   gateways_.erase(gateway_id);
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (vm->get_gateway_id() == gateway_id) {
       vm->detach_guest();
     }
@@ -99,7 +59,7 @@ void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time
 
 void Translator::set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time) {
   host_.advance_time(current_time);
-  if (Vm* const vm = find_vm(vm_id)) {
+  if (Vm* const vm = vms_.find_vm(vm_id)) {
     vm->set_pool_status(status);
   }
 }
@@ -112,14 +72,14 @@ void Translator::set_control_plane_reachable(bool is_reachable, MonotonicTime cu
 
 void Translator::request_evaluations(MonotonicTime current_time) {
   host_.advance_time(current_time);
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     vm->request_evaluation();
   }
 }
 
 void Translator::flush_pending_packets(MonotonicTime current_time) {
   host_.advance_time(current_time);
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     vm->flush_pending_packets();
   }
 }
@@ -131,7 +91,7 @@ Result<VmIndex> Translator::add_vm(const VmConfig& config, MonotonicTime current
     return make_error("attachment_id={} with gateway_id={} is invalid", config.id.get_value(),
                       config.gateway_id.get_value());
   }
-  Vm* vm = find_vm(config.id);
+  Vm* vm = vms_.find_vm(config.id);
   if (vm != nullptr && vm->get_gateway_id() == config.gateway_id) {
     vm->attach_guest(config, gateway->second);
     return vm->get_index();
@@ -139,28 +99,21 @@ Result<VmIndex> Translator::add_vm(const VmConfig& config, MonotonicTime current
   if (vm != nullptr) {
     vm->detach_guest();
   }
-  const auto free_index = std::find(vms_.begin() + 1, vms_.end(), nullptr) - vms_.begin();
-  flow::VmState* const state =
-      free_index < UINT16_MAX ? host_.store.find_state(static_cast<VmIndex>(free_index)) : nullptr;
-  if (state == nullptr) {
-    return make_error("the host has its limit of {} VMs, counting removed ones with held ports",
-                      free_index - 1);
-  }
-  vm = vms_by_id_[config.id] = &insert_vm(static_cast<VmIndex>(free_index), *state);
-  vm->attach_guest(config, gateway->second);
-  leases_.offer_all_leases(*vm);
-  return vm->get_index();
+  BLOCKNAT_ASSIGN_OR_RETURN(new_vm, vms_.create_vm(config.id));
+  new_vm->attach_guest(config, gateway->second);
+  leases_.offer_all_leases(*new_vm);
+  return new_vm->get_index();
 }
 
 void Translator::reset_remaining_connections(VmId vm_id) {
-  if (Vm* const vm = find_vm(vm_id)) {
+  if (Vm* const vm = vms_.find_vm(vm_id)) {
     vm->reset_remaining_connections();
   }
 }
 
 void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
   host_.advance_time(current_time);
-  if (Vm* const vm = find_vm(vm_id)) {
+  if (Vm* const vm = vms_.find_vm(vm_id)) {
     vm->detach_guest();
   }
 }
@@ -169,7 +122,7 @@ void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time
   host_.advance_time(current_time);
   const auto gateway = gateways_.find(config.gateway_id);
   const bool has_declared_guests = std::ranges::all_of(config.vm_ids, [&](VmId vm_id) {
-    const Vm* const vm = find_vm(vm_id);
+    const Vm* const vm = vms_.find_vm(vm_id);
     return !vm_id.is_valid() || (vm != nullptr && vm->has_declared_guest());
   });
   Lease* const lease = leases_.add_lease(
@@ -178,7 +131,7 @@ void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time
     return;
   }
   for (const VmId vm_id : config.vm_ids) {
-    if (Vm* const vm = find_vm(vm_id)) {
+    if (Vm* const vm = vms_.find_vm(vm_id)) {
       leases_.offer_lease(*lease, *vm);
     }
   }
@@ -235,15 +188,15 @@ void Translator::import_long_holds(std::span<const LongHold> holds, MonotonicTim
 }
 
 bool Translator::is_ending_flows() const {
-  return std::ranges::any_of(vms_, [](const std::unique_ptr<Vm>& vm) {
-    return vm != nullptr && vm->awaits_requested_sweep();
-  });
+  bool is_ending = false;
+  vms_.visit_all_vms([&](const Vm& vm) { is_ending |= vm.awaits_requested_sweep(); });
+  return is_ending;
 }
 
 std::vector<VmDemand> Translator::take_demands() {
   host_.has_control_update = false;
   std::vector<VmDemand> demands;
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (vm->has_guest() && vm->get_demand().vm_id.is_valid()) {
       demands.push_back(vm->get_demand());
     }
@@ -276,7 +229,7 @@ void Translator::record_port_loss(Duration duration, MonotonicTime current_time,
 
 void Translator::poll_signals(MonotonicTime current_time) {
   host_.advance_time(current_time);
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (flow::load_shared(vm->get_tables().get_state().has_signal) != 0) {
       vm->request_evaluation();
     }
@@ -284,7 +237,7 @@ void Translator::poll_signals(MonotonicTime current_time) {
 }
 
 void Translator::report_flow_event(VmIndex vm_index, FlowEvent event, const flow::Flow& flow) {
-  if (Vm* const vm = find_vm(vm_index)) {
+  if (Vm* const vm = vms_.find_vm(vm_index)) {
     vm->handle_flow_event(event, flow);
   }
 }
@@ -297,28 +250,7 @@ void Translator::handle_timeout(MonotonicTime current_time) {
     return;
   }
   maintain_long_holds();
-  std::size_t served_count = 0;
-  const std::size_t first_index = next_vm_index_;
-  for (std::size_t offset = 0; offset < vms_.size(); ++offset) {
-    const std::size_t index = (first_index + offset) % vms_.size();
-    Vm* const vm = vms_[index].get();
-    if (vm == nullptr) {
-      continue;
-    }
-    if (vm->get_next_deadline() <= host_.current_time && served_count < kMaxVmsPerTimeout) {
-      ++served_count;
-      next_vm_index_ = index + 1;
-      vm->handle_timeout();
-      if (vm->is_finished()) {
-        destroy_vm(*vm);
-        continue;
-      }
-    }
-    host_.request_timeout(vm->get_next_deadline());
-  }
-  if (host_.are_flow_limits_stale) {
-    update_flow_limits();
-  }
+  vms_.handle_timeout();
   leases_.release_unowned_leases();
   host_.request_timeout(host_.long_holds.get_next_deadline());
   host_.next_deadline = std::max(host_.next_deadline, host_.current_time + kSliceInterval);
@@ -335,21 +267,7 @@ void Translator::maintain_long_holds() {
   if (holds.handle_timeout(is_leased, host_.current_time)) {
     host_.sink.save_long_holds();
   }
-  for (const std::unique_ptr<Vm>& vm : vms_) {
-    if (vm != nullptr) {
-      vm->publish_hold_filters();
-    }
-  }
-}
-
-void Translator::update_flow_limits() {
-  for (const auto& [vm_id, vm] : vms_by_id_) {
-    vm->update_live_count();
-  }
-  for (const auto& [vm_id, vm] : vms_by_id_) {
-    vm->update_flow_limit();
-  }
-  host_.are_flow_limits_stale = false;
+  vms_.visit_all_vms([](Vm& vm) { vm.publish_hold_filters(); });
 }
 
 }  // namespace blocknat::nat

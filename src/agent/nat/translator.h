@@ -4,17 +4,15 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "agent/nat/host_services.h"
 #include "agent/nat/lease_table.h"
+#include "agent/nat/vm_registry.h"
 
 namespace blocknat::nat {
-
-class Vm;
 
 inline constexpr std::size_t kNoNewFlowLimit = SIZE_MAX;
 
@@ -38,7 +36,7 @@ class Translator {
   /// gateways, VMs and leases again, and then calls finish_recovery.
   Translator(const TranslatorOptions& options, TableStore& store, TranslatorSink& sink,
              MonotonicTime current_time);
-  ~Translator();
+  ~Translator() = default;
   Translator(const Translator&) = delete;
   Translator& operator=(const Translator&) = delete;
 
@@ -148,7 +146,7 @@ class Translator {
   std::vector<const flow::VmState*> list_vm_states() const;
   /// `handler` is called before a VmState is freed, and may only read.
   void set_vm_destruction_handler(std::function<void()> handler) {
-    vm_destruction_handler_ = std::move(handler);
+    vms_.set_destruction_handler(std::move(handler));
   }
   /// Includes draining and withdrawn leases that are not released yet.
   std::vector<LeaseConfig> list_leases() const { return leases_.list_leases(); }
@@ -173,25 +171,13 @@ class Translator {
   friend std::size_t translate_outbound(std::span<Packet>, MonotonicTime, std::size_t);
   friend void translate_inbound(std::span<Packet>, MonotonicTime);
 
-  Vm* find_vm(VmId vm_id) const;
-  Vm* find_vm(VmIndex vm_index) const {
-    return vm_index < vms_.size() ? vms_[vm_index].get() : nullptr;
-  }
-  Vm& insert_vm(VmIndex vm_index, flow::VmState& state);
-  void destroy_vm(Vm& vm);
   void maintain_long_holds();
-  void update_flow_limits();
   void request_evaluations(MonotonicTime current_time);
 
   HostServices host_;
-  /// By VmIndex. Includes removed VMs that still have leases.
-  std::vector<std::unique_ptr<Vm>> vms_;
   LeaseTable leases_;
-  std::function<void()> vm_destruction_handler_;
-  std::map<VmId, Vm*> vms_by_id_;
+  VmRegistry vms_;
   std::map<GatewayId, GatewayConfig> gateways_;
-  /// Where handle_timeout continues.
-  std::size_t next_vm_index_ = 0;
   bool is_recovering_ = false;
 };
 

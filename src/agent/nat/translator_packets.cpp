@@ -161,7 +161,7 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
       [&](Packet& packet, Lookup& lookup) {
         HostServices& host = packet.translator->host_;
         host.advance_time(current_time);
-        lookup.vm = packet.translator->find_vm(packet.vm_index);
+        lookup.vm = packet.translator->vms_.find_vm(packet.vm_index);
         lookup.status = host.parse_packet(packet, lookup.parsed);
       },
       [&](Packet& packet, const Lookup& lookup) {

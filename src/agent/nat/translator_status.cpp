@@ -35,17 +35,13 @@ TranslatorCounters Translator::get_counters() const {
   TranslatorCounters counters = host_.counters;
   counters.drops[DropReason::IncompleteDatagram] = host_.outbound_fragments.get_discarded_count() +
                                                    host_.inbound_fragments.get_discarded_count();
-  for (const std::unique_ptr<Vm>& vm : vms_) {
-    if (vm != nullptr) {
-      vm->add_counters(counters);
-    }
-  }
+  vms_.visit_all_vms([&](const Vm& vm) { vm.add_counters(counters); });
   return counters;
 }
 
 std::vector<VmStatus> Translator::list_vms() const {
   std::vector<VmStatus> statuses;
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (vm->has_guest()) {
       statuses.push_back(vm->get_status());
     }
@@ -61,7 +57,7 @@ std::vector<PortUsage> Translator::list_port_usage() const {
   for (const LeaseConfig& lease : leases_.list_leases()) {
     usages[lease.gateway_id].leased_port_count += lease.port_count;
   }
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     for (const auto& [lease_id, range] : vm->get_ports().get_ranges()) {
       usages[vm->get_gateway_id()].used_port_count += range.used_port_count;
     }
@@ -77,7 +73,7 @@ std::vector<PortUsage> Translator::list_port_usage() const {
 
 std::vector<DestinationUsage> Translator::list_destination_usage(VmId vm_id) const {
   std::vector<DestinationUsage> usages;
-  if (const Vm* const vm = find_vm(vm_id); vm != nullptr && vm->has_guest()) {
+  if (const Vm* const vm = vms_.find_vm(vm_id); vm != nullptr && vm->has_guest()) {
     vm->add_destination_usage(usages);
   }
   return usages;
@@ -85,13 +81,13 @@ std::vector<DestinationUsage> Translator::list_destination_usage(VmId vm_id) con
 
 void Translator::visit_vm_flows(VmId vm_id,
                                 const std::function<bool(const FlowInfo&)>& visit) const {
-  if (const Vm* const vm = find_vm(vm_id)) {
+  if (const Vm* const vm = vms_.find_vm(vm_id)) {
     vm->visit_flows(visit);
   }
 }
 
 void Translator::visit_flows(const std::function<bool(const FlowInfo&)>& visit) const {
-  for (const auto& [vm_id, vm] : vms_by_id_) {
+  for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
     if (!vm->visit_flows(visit)) {
       return;
     }
