@@ -45,7 +45,8 @@ The quarantine is `reuse_delay`, since the probation protects UDP. A new address
 probation however late it is added, because nobody listens on an address that is not declared.
 
 The replaced state's long holds can take 10 MB, too much for each report or for one entry. The verification names one border and an
-index in the log, so that border sends 2,048 at a time, and a new leader continues the copy.
+index in the log, so that border sends 2,048 at a time, and a new leader continues the copy. The first version considered only the borders
+that were heard, so 1.5 s of silence ended the copy early. A reviewer, a model, found that (N343).
 
 Two more gaps appeared on the way. A backup without addresses had no block to fence, so a new address was leased at once. And a
 backup from before `egress: direct` skipped the wait for the egress permits.

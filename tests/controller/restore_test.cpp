@@ -331,6 +331,22 @@ TEST_F(RestoreTest, BordersGiveTheLongHoldsAlsoIfOneFailsWhileItSendsThem) {
   EXPECT_GT(get_leader().get_state().get_long_holds().get_holds().get_first_end_time(), 59min);
 }
 
+TEST_F(RestoreTest, CopyOfTheLongHoldsWaitsWhileNoBorderIsHeard) {
+  add_long_holds(4000);
+  connect_borders({});
+  restore_without_quorum();
+  connect_borders({0, 1, 2, 3, 4});
+  ASSERT_TRUE(
+      run_until([&] { return get_membership().verification().hold_source_boot_id() != 0; }, 5s));
+  connect_borders({});
+  run_for(5s);
+  connect_borders({0, 1, 2, 3, 4});
+
+  ASSERT_TRUE(run_until([&] { return !get_membership().has_verification(); }, 5s));
+  run_for(5s);
+  EXPECT_EQ(count_long_holds(), 4000);
+}
+
 TEST_F(RestoreTest, UnusedAddressNeedsNoProbationAfterAQuorumRead) {
   ASSERT_TRUE(restore_backup(backup));
   run_for(10s);

@@ -61,8 +61,8 @@ std::vector<std::string> MembershipVerifier::list_lagging_members(
 }
 
 void MembershipVerifier::plan_verification(MonotonicTime current_time) {
-  if (const proto::BorderReport* report = find_hold_source(current_time)) {
-    copy_long_holds(*report);
+  if (const BorderEntry* source = find_hold_source(current_time)) {
+    copy_long_holds(source->second.report);
     return;
   }
   // A lagging member may know of a longer timeout, or of a change just after the quorum read.
@@ -76,35 +76,34 @@ Status MembershipVerifier::confirm_unlisted_down(MonotonicTime current_time) {
   if (!is_verifying()) {
     return make_error("no restore or forced cold start is waiting for unlisted borders");
   }
-  if (find_hold_source(current_time) != nullptr) {
-    return make_error("a border is still sending its long holds; repeat the request");
+  if (const BorderEntry* source = find_hold_source(current_time);
+      source != nullptr && source->second.is_heard(current_time)) {
+    return make_error("{} is still sending its long holds; repeat the request", source->first);
   }
   end_verification(collect_evidence());
   return {};
 }
 
-const proto::BorderReport* MembershipVerifier::find_hold_source(MonotonicTime current_time) const {
+const MembershipVerifier::BorderEntry* MembershipVerifier::find_hold_source(
+    MonotonicTime current_time) const {
   const proto::MembershipVerification& verification =
       view_.get_state().get_border_membership().verification();
-  const auto get_rank = [&](const proto::BorderReport& report) {
-    return std::pair(from_proto(report.replaced_state().revision()).get_position(),
-                     report.boot_id() == verification.hold_source_boot_id());
+  const auto is_source = [&](const BorderRecord& border) {
+    return border.report.boot_id() == verification.hold_source_boot_id();
   };
-  const proto::BorderReport* source = nullptr;
-  for (const auto& [name, border] : view_.borders.get_records()) {
-    if (border.is_heard(current_time) &&
-        (source == nullptr || get_rank(*source) < get_rank(border.report))) {
-      source = &border.report;
-    }
-  }
-  if (source == nullptr || !from_proto(verification.source_revision())
-                                .is_before(from_proto(source->replaced_state().revision()))) {
-    return nullptr;
-  }
-  const std::uint64_t copied_count = source->boot_id() == verification.hold_source_boot_id()
-                                         ? verification.copied_hold_count()
-                                         : 0;
-  return copied_count < source->replaced_state().hold_count() ? source : nullptr;
+  const auto is_copied = [&](const BorderRecord& border) {
+    const proto::StateSummary& summary = border.report.replaced_state();
+    return !from_proto(verification.source_revision()).is_before(from_proto(summary.revision())) ||
+           summary.hold_count() <= (is_source(border) ? verification.copied_hold_count() : 0);
+  };
+  const auto get_rank = [&](const BorderEntry& entry) {
+    const BorderRecord& border = entry.second;
+    return std::tuple(from_proto(border.report.replaced_state().revision()).get_position(),
+                      is_copied(border), border.is_heard(current_time), is_source(border));
+  };
+  const auto& records = view_.borders.get_records();
+  const auto source = std::ranges::max_element(records, {}, get_rank);
+  return source == records.end() || is_copied(source->second) ? nullptr : &*source;
 }
 
 void MembershipVerifier::copy_long_holds(const proto::BorderReport& report) {
@@ -171,9 +170,11 @@ void MembershipVerifier::end_verification(const Evidence& evidence) {
 }
 
 std::string MembershipVerifier::describe_wait(MonotonicTime current_time) const {
-  if (const proto::BorderReport* report = find_hold_source(current_time)) {
-    return fmt::format("every block is waiting for a border to send its {} long holds",
-                       report->replaced_state().hold_count());
+  if (const BorderEntry* source = find_hold_source(current_time)) {
+    return fmt::format(
+        "every block is waiting for {} to send its {} long holds. If it is lost, power off every "
+        "border that is not a member, and run `blocknat border confirm-down --unlisted`",
+        source->first, source->second.report.replaced_state().hold_count());
   }
   const Evidence evidence = collect_evidence();
   if (evidence.has_quorum) {

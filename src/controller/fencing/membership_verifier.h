@@ -33,6 +33,8 @@ class MembershipVerifier {
   std::optional<Alert> get_alert(MonotonicTime current_time) const;
 
  private:
+  using BorderEntry = BorderDirectory::RecordMap::value_type;
+
   struct Evidence {
     /// The newest that is known.
     const proto::BorderMembership* membership = nullptr;
@@ -47,9 +49,9 @@ class MembershipVerifier {
                                                 MonotonicTime current_time) const;
   /// Returns what the borders' previous states have beyond the present one.
   proto::Inheritance collect_inheritance() const;
-  /// Returns the report of the heard border with the newest previous state, or null if its long
-  /// holds are known. The present source wins a tie.
-  const proto::BorderReport* find_hold_source(MonotonicTime current_time) const;
+  /// Returns the entry of a border with the newest previous state, or null if its long holds are
+  /// known. A border that is heard is preferred, and then the present source.
+  const BorderEntry* find_hold_source(MonotonicTime current_time) const;
   /// Stages the holds in `report` if they are the next ones, and the request for more.
   void copy_long_holds(const proto::BorderReport& report);
   void end_verification(const Evidence& evidence);
