@@ -19,12 +19,9 @@ inline constexpr uint8_t kPeerTurnMask = 0x18;
 inline constexpr uint8_t kPeerTurnUnit = 0x08;
 /// UDP: the flow began with a QUIC Initial packet.
 inline constexpr uint8_t kIsQuic = 0x20;
-/// QUIC: the ticks in which only one direction has had packets.
+/// QUIC: the ticks in which only one direction has had packets. Otherwise those since the first
+/// reply.
 inline constexpr uint8_t kTickMask = 0x07;
-/// Otherwise these bits have the ticks since the first reply, and whether the last packet is the
-/// VM's immediate answer to one of the peer.
-inline constexpr uint8_t kReplyTickMask = 0x03;
-inline constexpr uint8_t kIsAcknowledgment = 0x04;
 static_assert((kQueryCountMask & kHasStream) == 0);
 
 /// A tick lasts 128 ms.
@@ -37,6 +34,7 @@ inline constexpr uint32_t kMaxTicksPerOutboundPacket = 4;
 inline constexpr uint32_t kMinStreamIntervalMs = 10;
 inline constexpr uint32_t kMinPauseMs = 250;
 inline constexpr uint32_t kMaxReplyDelayMs = 1000;
+inline constexpr uint32_t kMinLongFlowMs = 2000;
 
 constexpr bool has_quic_port(const Key& key) {
   return key.protocol == IpProtocol::Udp && key.remote_port == 443;
@@ -93,10 +91,8 @@ template <bool IsInbound>
 constexpr uint32_t count_reply_ticks(uint32_t tick_count, const PacketGap& gap, bool is_opening) {
   const bool is_stream = IsInbound && ((gap.has_same_direction && gap.separates_replies()) ||
                                        gap.duration_ms > kMaxReplyDelayMs);
-  const bool is_acknowledgment =
-      !IsInbound && !gap.has_same_direction && gap.duration_ms < kMinStreamIntervalMs;
-  return (is_opening ? 0 : limit_count(tick_count + gap.tick_count, kReplyTickMask)) |
-         (is_acknowledgment ? kIsAcknowledgment : 0) | (is_stream ? kHasStream : 0);
+  return (is_opening ? 0 : limit_count(tick_count + gap.tick_count, kTickMask)) |
+         (is_stream ? kHasStream : 0);
 }
 
 template <bool IsInbound>
@@ -126,7 +122,7 @@ constexpr uint8_t add_stream_evidence(const Key& key, Control old_control, uint3
   }
   const uint32_t tick_flags =
       is_quic(key, flags) ? count_quic_ticks<kIsInbound>(flags & kTickMask, gap)
-                          : count_reply_ticks<kIsInbound>(flags & kReplyTickMask, gap, is_opening);
+                          : count_reply_ticks<kIsInbound>(flags & kTickMask, gap, is_opening);
   return static_cast<uint8_t>(
       (flags & ~uint32_t{kIsLastPacketInbound | kPeerTurnMask | kTickMask}) |
       (kIsInbound ? kIsLastPacketInbound : 0) | tick_flags |
@@ -149,7 +145,7 @@ inline bool may_have_stream(Flow& flow, bool is_ending, uint32_t time_ms) {
   if (is_quic(key, control.flags)) {
     return (control.flags & kTickMask) == kTickMask;
   }
-  if ((control.flags & kReplyTickMask) < kMinSustainedTickCount) {
+  if ((control.flags & kTickMask) < kMinSustainedTickCount) {
     return false;
   }
   const bool is_active = control.get_age_ms(time_ms) <= static_cast<int32_t>(kMaxReplyDelayMs);
@@ -158,9 +154,9 @@ inline bool may_have_stream(Flow& flow, bool is_ending, uint32_t time_ms) {
     return awaits_packet || is_active;
   }
   // The last packet of a live UDP flow counts at once, so that its hold outlasts the host. A ping
-  // and a request to port 443, which are frequent, first get the time for a reply.
+  // and a young flow to port 443, which are frequent, first get the time for a reply.
   return awaits_packet && key.protocol == IpProtocol::Udp &&
-         (!has_quic_port(key) || (control.flags & kIsAcknowledgment) != 0);
+         (!has_quic_port(key) || control.time_ms - get_start_time_ms(flow) >= kMinLongFlowMs);
 }
 
 }  // namespace blocknat::flow

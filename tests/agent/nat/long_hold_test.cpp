@@ -96,7 +96,7 @@ constexpr Pattern kPatterns[] = {
     {"Quic", 443, ">Initial 30 < < < > > 30 < 20 < > 30 < < > 30 < < > >", false},
     {"QuicWithASlowResponse", 443, ">Initial 30 < > 30 < 3000 < < 5 > >", false},
     {"QuicThatClosesWhenIdle", 443, ">Initial 30 < > 30 < < > 30000 >", false},
-    {"RequestsToTheQuicPortWithoutQuic", 443, "> 900 < 100 > 900 < 300 > 900 < 300 > 900 <", false},
+    {"RequestsToTheQuicPortWithoutQuic", 443, "> 200 < 300 > 200 < 300 > 900 <", false},
     {"OneWay", 4000, "> < 500 < 500 <", true},
     {"Brief", 4000, "> < 20 <", true},
     {"OneLatePacket", 4000, "> 5000 <", true},
@@ -166,11 +166,11 @@ TEST_F(LongHoldTest, TwoWayFlowThatIsInterruptedGetsAHold) {
   EXPECT_EQ(count_usable_ports(), 63U);
 }
 
-TEST_F(LongHoldTest, AcknowledgedStreamIsHeldWhileItIsLive) {
+TEST_F(LongHoldTest, TwoWayStreamIsHeldWhileItIsLive) {
   for (const std::uint16_t remote_port : {4000, 443}) {
     std::string script = ">";
-    for (int index = 0; index < 100; ++index) {
-      script += " 50 < >";
+    for (int index = 0; index < 400; ++index) {
+      script += " 10 < 20 > 20";
     }
     const std::uint64_t old_count = translator->get_long_holds().get_started_count();
     play_flow(script, remote_port);
