@@ -9,6 +9,7 @@ void HostNode::receive_update(const proto::AgentUpdate& update) {
   core_->handle_update(0, update, get_time());
   if (!update.leases().empty()) {
     get_world().lease_checker.check_holders();
+    get_world().streams.check_holder(get_agent().get_translator());
   }
 }
 

@@ -35,7 +35,7 @@ void Streams::record_delivery(const TaggedPacket& packet, Endpoint public_endpoi
                               LeaseId lease_id) {
   if (packet.flow_id % kFlowsPerLostStream == 0 && has_stream(packet.flow_id) &&
       ++delivery_counts_[packet.flow_id] == kHeardPacketCount) {
-    lost_streams_[{public_endpoint, packet.protocol}] = {packet.flow_id, lease_id,
+    lost_streams_[{public_endpoint, packet.protocol}] = {packet.flow_id, packet.source, lease_id,
                                                          world_.scheduler.get_time()};
   }
 }
@@ -54,17 +54,42 @@ void Streams::check_request(const TaggedPacket& request) {
   if (entry == lost_streams_.end()) {
     return;
   }
-  // The hold counts from the agent's last evidence, which a stall may have kept from later packets.
-  constexpr Duration kMargin = 2s;
   const LostStream& stream = entry->second;
-  if (stream.is_released &&
-      world_.scheduler.get_time() < stream.last_delivery_time + kStreamReuseDelay - kMargin &&
-      world_.workload.get_interface(stream.flow_id) !=
-          world_.workload.get_interface(request.flow_id)) {
+  if (is_protected(stream) && world_.workload.get_interface(stream.flow_id) !=
+                                  world_.workload.get_interface(request.flow_id)) {
     world_.report_violation("stream_reused: flow {} uses {} {} of another VM's stream {}",
                             request.flow_id, to_string(request.protocol), to_string(request.source),
                             stream.flow_id);
   }
+}
+
+void Streams::check_holder(const nat::Translator& translator) {
+  for (const auto& [tuple, stream] : lost_streams_) {
+    if (!is_protected(stream)) {
+      continue;
+    }
+    const auto& [endpoint, protocol] = tuple;
+    const flow::Key key{endpoint.address.get_value(), stream.server.address.get_value(),
+                        endpoint.port, stream.server.port, protocol};
+    for (const nat::LeaseConfig& lease : translator.list_leases()) {
+      if (lease.id <= stream.lease_id || lease.address != endpoint.address ||
+          static_cast<std::uint16_t>(endpoint.port - lease.first_port) >= lease.port_count) {
+        continue;
+      }
+      world_.count_event("later holders of a lost stream's port");
+      if (!translator.get_long_holds().is_tuple_held(key, nat::kAnyOtherGuest)) {
+        world_.report_violation("lost_long_hold: lease {} has no hold for stream {} on {}",
+                                lease.id.get_value(), stream.flow_id, to_string(endpoint));
+      }
+    }
+  }
+}
+
+bool Streams::is_protected(const LostStream& stream) const {
+  // The hold counts from the agent's last evidence, which a stall may have kept from later packets.
+  constexpr Duration kMargin = 2s;
+  return stream.is_released &&
+         world_.scheduler.get_time() < stream.last_delivery_time + kStreamReuseDelay - kMargin;
 }
 
 void Streams::continue_stream(const TaggedPacket& reply, Duration end_time) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/nat/translator.h"
 #include "base/ids.h"
 #include "sim/deterministic/tagged_packet.h"
 
@@ -30,15 +31,19 @@ class Streams {
   void forget_lost_streams() { lost_streams_.clear(); }
   /// Checks that the tuple of `request` is not that of another VM's lost stream.
   void check_request(const TaggedPacket& request);
+  /// Checks that the host's new leases have brought the long holds of the lost streams.
+  void check_holder(const nat::Translator& translator);
 
  private:
   struct LostStream {
     std::uint32_t flow_id = 0;
+    Endpoint server;
     LeaseId lease_id;
     Duration last_delivery_time{};
     bool is_released = false;
   };
 
+  bool is_protected(const LostStream& stream) const;
   void continue_stream(const TaggedPacket& reply, Duration end_time);
 
   World& world_;

@@ -16,6 +16,8 @@ JOB_COUNT = min(8, os.cpu_count())
 
 # The check at a grant would end each seed before any tuple is reused.
 REMOVE_GRANT_CHECK = ("sim/deterministic/internet.cpp", r"if \(.* \+ delay < get_reuse_time\(request\)\)", "if (false)")
+# Most streams have long holds, which would mask the safeguards of a probation.
+REMOVE_LONG_HOLDS = ("src/agent/nat/sweep.cpp", r"flow\.private_address == 0 \|\|", "true ||")
 
 # Name: (the invariants that may report it, [(source file, pattern, replacement)]).
 MUTATIONS = {
@@ -37,11 +39,11 @@ MUTATIONS = {
     "quarantine": ("early_grant", [
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
-        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if (")]),
-    "long_hold": ("stream_reused", [
+        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if ("), REMOVE_LONG_HOLDS]),
+    "long_hold": ("lost_long_hold|stream_reused", [
         ("src/agent/lease_reconciler.cpp", r"long_holds_\.import_lease\(.*\);", "")]),
     "request_digest": ("misdelivered", [
-        ("src/agent/nat/verified_flows.cpp", r"other\.digest == digest && ", "")]),
+        ("src/agent/nat/verified_flows.cpp", r"other\.digest == digest && ", ""), REMOVE_LONG_HOLDS]),
     "egress_permit_wait": ("fenced_packet", [
         ("src/controller/fencing/revoker.cpp", r" \+ permit_wait\)", ")")]),
     "egress_permit_revision": ("fenced_packet", [
@@ -103,7 +105,7 @@ def test_every_seed_keeps_the_invariants_and_recovers():
 
     assert result.returncode == 0, result.stdout + result.stderr
     for event in ["agents that resumed their flows", "blocks granted to another host",
-                  "packets sent past the borders", "lost streams on released blocks",
+                  "packets sent past the borders", "later holders of a lost stream's port",
                   "established connections", "fence commands", "fenced leases",
                   "refused connections", "tuples reused by another VM", "rounds without a border",
                   "rounds without the witnesses", "border restarts without a controller",
