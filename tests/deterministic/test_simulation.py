@@ -52,7 +52,7 @@ MUTATIONS = {
     "idle_block": ("misdelivered|early_reuse|early_grant", [
         ("src/agent/nat/sweep.cpp", r" && range\.record_count == 0", "")]),
     "flow_recovery": ("broken_flow", [
-        ("src/agent/nat/translator.cpp", r" && !vm->has_guest\(\)\) \{", ") {")]),
+        ("src/agent/nat/translator.cpp", r"if \(!vm\.has_guest\(\)\) \{", "{")]),
     "store_majority": ("unfenced_border|history_loss_alert", [
         ("sim/deterministic/store_client.cpp", r" && has_majority", "")]),
     "border_snapshot": ("no_grants", [
