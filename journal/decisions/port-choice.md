@@ -27,7 +27,18 @@ for a stale one and reset. UDP gives no such signal, so the collision must also 
 | **1,024 bits per VM, by a hash of the public port** | Chosen. They fit the padding of `VmState`, so the pinned layout stays. |
 
 A flow sets its bit when it opens, and clears it when it ends. Each sweep corrects the bits. While the pool has room, a VM with several destinations
-leases up to 1,024 ports.
+leases up to 256 ports, or 1,024 if 64 of its UDP flows had a packet in the last 10 s. The first version gave 1,024 to every such VM, which nearly doubled
+the region's leases. Measured with `bench/region/sweep.py --sizes 0.005`, one run each, at 127,000 live connections:
+
+| Ports in advance | Leases |
+| --- | --- |
+| None (release 0.2.0) | 2,594 |
+| Up to 1,024 | 4,423 |
+| Up to 256 | 2,574 |
+| 256, or 1,024 with 64 live UDP flows | 4,343. Most VMs have that many, because a flow outlives its socket by `udp_timeout`. |
+| **256, or 1,024 with 64 active UDP flows** | 2,636 |
+
+UDP sockets that open faster than a grant arrives can still share a port: on a busy machine, 0 to 30 of a burst of 150 from a floor of 64.
 
 - Wrong guess: 1.5 ports per flow would do. Free ports lose their bits to others, and 768 ports have about 540 distinct ones, so the first port was
   shared at flow 480. The demand has a quadratic term, and about 500 flows are the limit.
@@ -83,5 +94,7 @@ Instructions in the translator under callgrind, measured with `translator_benchm
 | `held_tuple/10000`, per whole connection with its sweeps | 13,265 | 13,694 |
 | `new_flow/40000`, per replaced connection | 14,665 | 15,788 |
 
-The functions that handle an established packet are within 0.5%. A VM with many destinations leases up to 16 blocks of 64 ports where it had one, so a pool
-becomes short sooner. It then gives them back as their flows end.
+The functions that handle an established packet are within 0.5%. Over half of `new_flow`'s increase was the search. Skipping it from 576 live flows on, where
+no bit is clear, and inlining the sweep's test, gave 15,399 on a later commit that also has the long holds.
+
+A VM with many destinations leases 4 blocks of 64 ports, or up to 16 for UDP, where it had one. A short pool gets them back as their flows end.

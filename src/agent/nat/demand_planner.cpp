@@ -29,12 +29,15 @@ constexpr double kMaxIdentificationCount = 8192;
 /// others.
 constexpr std::uint32_t kIdentificationPortCount = 1024;
 
-/// Returns the ports with which `live_count` flows to several destinations, and those that open
-/// until the next grant, share none. The quadratic term is for the ports whose bit another has.
-std::uint32_t count_unshared_ports(std::uint32_t live_count) {
-  constexpr std::uint32_t kMaxCount = flow::kUsedPortBitCount;
-  live_count = std::min(live_count, kMaxCount);
-  return std::min(live_count * 3 / 2 + live_count * live_count / kMaxCount, kMaxCount);
+/// Returns the ports with which the flows to several destinations, and those that open until the
+/// next grant, share none. The quadratic term is for the ports whose bit another has.
+std::uint32_t count_unshared_ports(const PortCensus& census) {
+  // TCP needs few in advance, because it detects a collision.
+  constexpr std::uint32_t kMaxTcpCount = 256;
+  constexpr std::uint32_t kMinUdpFlowCount = 64;
+  const std::uint32_t live_count = std::min(census.live_count, flow::kUsedPortBitCount);
+  return std::min(live_count * 3 / 2 + live_count * live_count / flow::kUsedPortBitCount,
+                  census.udp_count < kMinUdpFlowCount ? kMaxTcpCount : flow::kUsedPortBitCount);
 }
 
 /// Returns the next count of live flows at which count_unshared_ports exceeds `port_count`, or the
@@ -128,8 +131,7 @@ VmDemand DemandPlanner::plan_demand(const PortCensus& census, const GatewayConfi
                                                               : kIdentificationPortCount;
 
   const bool spreads_flows = !pool.is_under_pressure && census.live_count > census.busy_count;
-  const std::uint32_t unshared_port_count =
-      spreads_flows ? count_unshared_ports(census.live_count) : 0;
+  const std::uint32_t unshared_port_count = spreads_flows ? count_unshared_ports(census) : 0;
 
   // Ended TCP flows and the rest are reasons to grow only while the pool has room.
   std::uint32_t port_count = used_count + burst_headroom;

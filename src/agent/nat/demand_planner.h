@@ -28,6 +28,8 @@ struct PortCensus {
   std::uint32_t busy_count = 0;
   /// Toward all destinations.
   std::uint32_t live_count = 0;
+  /// See Recount::get_udp_count.
+  std::uint32_t udp_count = 0;
   /// Both are false until a sweep has found a record.
   bool is_tcp_busiest = false;
   bool is_datagram_busiest = false;

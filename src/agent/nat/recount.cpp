@@ -5,6 +5,9 @@
 namespace blocknat::nat {
 namespace {
 
+/// A UDP flow stays live long after its socket has closed.
+constexpr std::int32_t kMaxActiveAgeMs = 10'000;
+
 /// Moves `counter`, which had `value`, into the range from `min_value` to `max_value`. Returns true
 /// if it was there.
 bool clamp_counter(std::int32_t& counter, std::int32_t value, std::int64_t min_value,
@@ -24,7 +27,16 @@ Recount::Counters Recount::load_counters() const {
           flow::load_shared(state.record_count)};
 }
 
+bool Recount::is_udp_count_outdated() const {
+  constexpr std::int32_t kMinGrowth = 128;
+  const Counters counters = load_counters();
+  return counters.live_count - live_count_ >= kMinGrowth &&
+         counters.record_count < 2 * flow::kMaxTrackedFlowCount;
+}
+
 void Recount::start_sweep() {
+  start_ms_ = tables_.make_context().get_time_ms();
+  found_udp_count_ = 0;
   initial_counters_ = load_counters();
   found_counters_ = {};
   // While flows move, one may be in both tables.
@@ -44,6 +56,8 @@ void Recount::add_record(const flow::Flow& flow) {
   const bool is_live = flow::is_live(flow.control.state);
   if (is_live && counts_used_ports_ && flow::prefers_unused_port(key)) {
     const std::uint32_t index = flow::get_used_port_index(key);
+    found_udp_count_ +=
+        key.protocol == IpProtocol::Udp && flow.control.get_age_ms(start_ms_) < kMaxActiveAgeMs;
     has_found_shared_port_ |= (found_port_words_[index / 64] >> index % 64 & 1) != 0;
     found_port_words_[index / 64] |= std::uint64_t{1} << index % 64;
   }
@@ -56,6 +70,8 @@ void Recount::add_record(const flow::Flow& flow) {
 }
 
 void Recount::finish_sweep() {
+  udp_count_ = found_udp_count_;
+  live_count_ = flow::load_shared(tables_.get_state().live_count);
   if (counts_used_ports_) {
     correct_used_ports();
   } else {

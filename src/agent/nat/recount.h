@@ -19,6 +19,11 @@ class Recount {
 
   /// Returns true until a sweep during which nothing changed has confirmed the counters.
   bool is_pending() const { return is_pending_; }
+  /// Returns the UDP flows other than DNS that had a recent packet at the last sweep, or 0 if the
+  /// VM had too many flows to track its used ports.
+  std::uint32_t get_udp_count() const { return udp_count_; }
+  /// Returns true if many flows have opened since then, and the table is small enough to sweep now.
+  bool is_udp_count_outdated() const;
   void start_sweep();
   void count_record(const flow::Flow& flow) {
     if (is_pending_ || (counts_used_ports_ && flow::is_live(flow.control.state))) {
@@ -47,6 +52,11 @@ class Recount {
   bool is_pending_;
   bool counts_used_ports_ = false;
   bool has_found_shared_port_ = false;
+  std::uint32_t start_ms_ = 0;
+  std::uint32_t found_udp_count_ = 0;
+  /// As of the end of the last sweep.
+  std::uint32_t udp_count_ = 0;
+  std::int32_t live_count_ = 0;
   PortWords initial_port_words_{};
   PortWords found_port_words_{};
   Counters initial_counters_;

@@ -44,7 +44,7 @@ class Sweep {
       : host_(host), tables_(tables), ports_(ports) {}
 
   bool is_running() const { return is_running_; }
-  bool is_recount_pending() const { return recount_.is_pending(); }
+  const Recount& get_recount() const { return recount_; }
   /// Starts from the beginning, also if a sweep is running. The tables must not change until it
   /// ends.
   void start_sweep();

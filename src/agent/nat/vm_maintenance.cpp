@@ -97,6 +97,7 @@ PortCensus Vm::take_census() {
       .busy_count = sweep_result_.busy_count + held_port_count_ + tuple_count -
                     std::min(tuple_count, sweep_result_.tuple_count),
       .live_count = static_cast<std::uint32_t>(std::max(flow::load_shared(state.live_count), 0)),
+      .udp_count = sweep_.get_recount().get_udp_count(),
       .is_tcp_busiest = sweep_result_.is_tcp_busiest,
       .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
                              sweep_result_.tuple_count + sweep_result_.busy_count != 0,
@@ -219,12 +220,16 @@ void Vm::update_flow_limit() {
 }
 
 void Vm::schedule_work() {
+  if (!sweep_.is_running() && sweep_.get_recount().is_udp_count_outdated()) {
+    scheduler_.schedule_sweep();
+  }
   scheduler_.schedule_work({.gateway = gateway_,
                             .last_sweep = sweep_result_,
                             .retry_time = pending_packets_.get_retry_time(),
                             .is_under_pressure = pool_status_.is_under_pressure,
                             .needs_sweeps = planner_.is_decaying() || sizer_.awaits_retry() ||
-                                            sweep_.is_recount_pending() || held_port_count_ != 0});
+                                            sweep_.get_recount().is_pending() ||
+                                            held_port_count_ != 0});
 }
 
 }  // namespace blocknat::nat

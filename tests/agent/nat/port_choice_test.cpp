@@ -69,6 +69,18 @@ TEST_F(PortChoiceTest, LeasesAPortForEachFlowUpToALimitWhileThePoolHasRoom) {
   EXPECT_EQ(get_demand().desired_block_count, 1U);
 }
 
+TEST_F(PortChoiceTest, SteadyTcpWithoutCollisionsLeasesFourBlocks) {
+  grant_blocks(1);
+  std::set<Endpoint> endpoints;
+  for (std::uint32_t index = 0; index < 900; ++index) {
+    const Connection connection = connect_to({Ipv4Address(0x0b000000 + index), 443});
+    ASSERT_TRUE(endpoints.insert(connection.public_endpoint).second || index >= 180) << index;
+    advance_time(50ms);
+    grant_demand();
+  }
+  EXPECT_EQ(get_demand().leased_block_count, 4U);
+}
+
 TEST_F(PortChoiceTest, SweepRemembersAPortThatKeepsOneOfTwoFlows) {
   grant_blocks(1);
   deny_grants();
