@@ -1,6 +1,6 @@
 # Long holds
 
-Fixes N44, N99, N131, N141, N152, N174, N222, N230, N241, N300 to N303 and N310. Testers were models.
+Fixes N44, N99, N131, N141, N152, N174, N222, N230, N241, N300 to N303, N310, N312 and N340. Testers were models.
 
 ## Problem
 
@@ -40,6 +40,9 @@ and not to a block, so slices, other block sizes and removed addresses need no c
 first older owners, then the address or the port, then both. DNS never merges with other UDP, so a media server cannot cost the next VM its name resolution.
 Above 262,144 entries in the region, an address with over 2,048 keeps 6 per group.
 
+The agent and the log merge in different orders. At first the agent reported only its exact holds, and took a later stream for covered by a merge that the log
+lacked: a reviewer, a model, measured 1,017 of 60,000 missing (N340). The agent now reports its merges too.
+
 **The owner** is the guest that had the stream, which may reuse the tuple. Without it, one VM that keeps returning to one server would in
 a day reserve its whole pool against itself.
 
@@ -55,7 +58,7 @@ End times are rounded up to 1/16 of the delay, so a lasting stream costs one ent
 clock has no effect, and a change of leader loses up to 60 s, which only lengthens holds. [The model](../../models/long_holds.pml) has a counterexample for
 each of six weakened rules.
 
-**A reissued block** (N230) has a probation unless its VMs have a `guest_id`, or the host still has the old lease's records. The cost is 3 minutes
+**A reissued block** (N230) has a probation unless its VMs have had a `guest_id` from the start (N312), or the host still has the old lease's records. The cost is 3 minutes
 without UDP other than DNS, after a reboot in a short pool. A probation from the change of guest was tried earlier, and missed a change before the reboot.
 
 **Every hold lasts 5 s** (N44), unless its tuple has a long hold. Applying that to a restarted hold too had refused 39% in `reassignment-after-release`.
@@ -86,4 +89,4 @@ one probe per address in 5 s, whatever the number of borders. `ReplyLossTracker`
 | A border that lacks the lease | Its VM never hears the stream, so there is no long hold |
 | Overflows and flood limits of the tunnel socket | Probations. They need no probe. |
 
-The cost: a peer that no VM has ever heard as a stream, because its path was dead from the start, is no longer covered by a sample of probes.
+The cost: a peer that no VM has ever heard as a stream, because its path was dead from the start, is no longer covered by a sample of probes (N341).

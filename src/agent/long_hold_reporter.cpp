@@ -29,10 +29,19 @@ void append_long_holds(const LongHoldSet& holds, MonotonicTime start_time,
 }  // namespace
 
 void LongHoldReporter::import_lease(const proto::Lease& lease, MonotonicTime current_time) {
-  if (lease.lease_id() > last_imported_lease_id_ && !lease.long_holds().empty()) {
-    last_imported_lease_id_ = lease.lease_id();
-    translator_.import_long_holds(decode_valid_holds(lease.long_holds()), current_time);
+  if (lease.lease_id() <= last_imported_lease_id_) {
+    return;
   }
+  last_imported_lease_id_ = lease.lease_id();
+  // The log has refused any hold on these ports that was reported while the host lacked them.
+  nat::LongHoldTable& table = translator_.get_long_holds();
+  table.get_holds().visit_holds(
+      {Ipv4Address(lease.address()), static_cast<std::uint16_t>(lease.first_port())},
+      lease.port_count(), [&](const LongHold& hold) {
+        table.request_report(hold);
+        encoded_version_ = {};
+      });
+  translator_.import_long_holds(decode_valid_holds(lease.long_holds()), current_time);
 }
 
 void LongHoldReporter::report_all_holds() {

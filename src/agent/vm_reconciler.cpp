@@ -26,7 +26,7 @@ nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
                        .address = Ipv4Address(vm.address()),
                        .port_handle = attachment.port,
                        .is_suspended = vm.suspended(),
-                       .has_declared_guest = !vm.guest_id().empty() ||
+                       .has_declared_guest = (!vm.guest_id().empty() && !vm.has_late_guest_id()) ||
                                              parse_datagram_interface(vm.interface()).has_value()};
   config.next_hop = Ipv4Address(vm.next_hop());
   for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {

@@ -99,10 +99,10 @@ bool LongHold::includes_destination(std::uint8_t other_protocol, Endpoint other_
          (remote.port == other_remote.port || (remote.port == 0 && other_remote.port != kDnsPort));
 }
 
-void LongHoldSet::add_hold(LongHold hold, std::size_t hold_limit) {
+std::vector<LongHold> LongHoldSet::add_hold(LongHold hold, std::size_t hold_limit) {
   hold.port_bits = find_uncovered_bits(hold);
   if (hold.port_bits == 0) {
-    return;
+    return {};
   }
   std::vector<LongHold>& holds = groups_[hold.group_endpoint];
   const std::size_t old_count = holds.size();
@@ -114,11 +114,14 @@ void LongHoldSet::add_hold(LongHold hold, std::size_t hold_limit) {
     return have_same_key(hold, other) &&
            std::chrono::abs(hold.end_time - other.end_time) <= kMergeTolerance;
   });
+  std::vector<LongHold> widened_holds;
   while (holds.size() > hold_limit) {
     merge_largest_class(holds, hold.owner);
+    widened_holds.push_back(holds.back());
   }
   update_counts(hold.group_endpoint.address, old_count, holds.size());
   first_end_time_ = std::min(first_end_time_, hold.end_time);
+  return widened_holds;
 }
 
 void LongHoldSet::restore_hold(const LongHold& hold) {

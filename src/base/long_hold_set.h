@@ -59,8 +59,9 @@ class LongHoldSet {
   /// One each for DNS, other UDP and ICMP, with and without an owner.
   static constexpr std::size_t kMinHoldLimit = 6;
 
-  /// `hold_limit` is for its group, and at least kMinHoldLimit.
-  void add_hold(LongHold hold, std::size_t hold_limit = kMaxHoldsPerGroup);
+  /// `hold_limit` is for its group, and at least kMinHoldLimit. Returns the wider holds that merges
+  /// have made to keep it.
+  std::vector<LongHold> add_hold(LongHold hold, std::size_t hold_limit = kMaxHoldsPerGroup);
   /// Adds a hold of another set's list_holds as it is, unless its group is full.
   void restore_hold(const LongHold& hold);
   /// Returns true if `hold` would reserve no further tuple, for no longer, against no further

@@ -78,9 +78,15 @@ void LongHoldTable::renew_hold(const flow::Key& key, Duration delay, MonotonicTi
 void LongHoldTable::import_holds(std::span<const LongHold> holds, MonotonicTime start_time) {
   for (LongHold hold : holds) {
     hold.end_time += start_time.time_since_epoch();
-    holds_.add_hold(hold);
+    add_hold(hold);
     has_unsaved_import_ = true;
     ++version_;
+  }
+}
+
+void LongHoldTable::add_hold(const LongHold& hold) {
+  for (const LongHold& widened_hold : holds_.add_hold(hold)) {
+    unreported_holds_.add_hold(widened_hold);
   }
 }
 
@@ -148,7 +154,7 @@ bool LongHoldTable::handle_timeout(const std::function<bool(Endpoint)>& is_lease
     return false;
   }
   for (const LongHold& hold : std::exchange(new_holds_, {}).list_holds()) {
-    holds_.add_hold(hold);
+    add_hold(hold);
     unreported_holds_.add_hold(hold);
   }
   has_unsaved_import_ = false;

@@ -70,6 +70,8 @@ class LongHoldTable {
   std::uint64_t get_started_count() const { return started_count_; }
 
  private:
+  /// A tuple that `holds_` covers is not reported, so the log must get whatever a merge adds there.
+  void add_hold(const LongHold& hold);
   bool has_unsaved_hold() const { return has_unsaved_import_ || !new_holds_.is_empty(); }
 
   LongHoldSet holds_;

@@ -201,6 +201,8 @@ class Planner {
         current->host_uid() == vm.host_uid() && current->address() == vm.address() &&
         current->interface() == vm.interface() && current->next_hop() == vm.next_hop() &&
         (current->guest_id().empty() || current->guest_id() == vm.guest_id());
+    vm.set_has_late_guest_id(is_same_attachment && !vm.guest_id().empty() &&
+                             (current->guest_id().empty() || current->has_late_guest_id()));
     if (is_same_attachment) {
       vm.set_attachment_id(current->attachment_id());
     } else {

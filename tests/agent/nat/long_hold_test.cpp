@@ -251,5 +251,46 @@ TEST_F(LongHoldTest, KernelFilterHasOnlyTheHoldsOfOtherGuests) {
   EXPECT_EQ(get_port_bits(), std::uint64_t{1} << endpoint.port % 64);
 }
 
+TEST(LongHoldTableTest, LogCoversEveryStreamAlthoughBothSidesMergeTheirHolds) {
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    Random random(seed);
+    // Each host has half of one group of ports.
+    std::array<LongHoldTable, 2> tables;
+    LongHoldSet log;
+    std::vector<LongHold> streams;
+    MonotonicTime time{1h};
+    const auto report_holds = [&](LongHoldTable& table) {
+      table.start_batch(SIZE_MAX);
+      for (const LongHold& hold : table.get_batch().list_holds()) {
+        log.add_hold(hold);
+      }
+      table.confirm_batch();
+    };
+    for (int index = 0; index < 200; ++index) {
+      const std::uint64_t host = random.draw_below(2);
+      const flow::Key key{kPublicAddress.get_value(),
+                          static_cast<std::uint32_t>(0x08000001 + random.draw_below(20)),
+                          static_cast<std::uint16_t>(1024 + 32 * host + random.draw_below(32)),
+                          static_cast<std::uint16_t>(5000 + random.draw_below(20)),
+                          IpProtocol::Udp};
+      tables[host].hold_tuple(key, /*owner=*/1 + 2 * host, 24h, time);
+      streams.push_back({{kPublicAddress, 1024},
+                         LongHold::make_port_bits(key.local_port, 1),
+                         17,
+                         {Ipv4Address(key.remote_address), key.remote_port},
+                         1 + 2 * host,
+                         24h});
+      tables[host].handle_timeout([](Endpoint) { return true; }, time += 1s);
+      if (random.draw_bool(0.25)) {
+        report_holds(tables[host]);
+      }
+    }
+    std::ranges::for_each(tables, report_holds);
+    for (const LongHold& stream : streams) {
+      ASSERT_TRUE(log.covers_hold(stream)) << "seed=" << seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace blocknat::nat

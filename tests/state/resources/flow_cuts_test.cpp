@@ -94,6 +94,8 @@ TEST_F(FlowCutsTest, EveryChangeOfAGuestIdButTheFirstGivesANewAttachment) {
     EXPECT_NE(find_flow_cuts(leader, plan_apply(leader, request).value()).empty(), is_new_guest);
     commit_on_leader(request);
     EXPECT_EQ(attachment_ids.insert(get_vm().attachment_id()).second, is_new_guest) << guest_id;
+    // Only the first ID keeps the attachment, whose leases an unidentified guest may have used.
+    EXPECT_EQ(get_vm().has_late_guest_id(), !is_new_guest) << guest_id;
   }
 }
 
