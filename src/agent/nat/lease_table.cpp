@@ -27,28 +27,34 @@ void Lease::record_port_loss(Duration duration, MonotonicTime current_time) {
   }
 }
 
-Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway,
-                             bool has_declared_guests) {
-  if (Lease* const lease = find_lease(config.id)) {
-    if (config.state == LeaseState::Withdrawn) {
-      withdraw_lease(*lease);
-    } else if (lease->config.state != LeaseState::Withdrawn || config.reverses_withdrawal) {
-      lease->config.state = config.state;
-      for (const Lease::Owner& owner : lease->owners) {
-        owner.vm->handle_lease_change();
-      }
+void LeaseTable::update_lease(Lease& lease, const LeaseConfig& config) {
+  if (config.state == LeaseState::Withdrawn) {
+    withdraw_lease(config.id);
+  } else if (lease.config.state != LeaseState::Withdrawn || config.reverses_withdrawal) {
+    lease.config.state = config.state;
+    for (const Lease::Owner& owner : lease.owners) {
+      owner.vm->handle_lease_change();
     }
-    return nullptr;
+  }
+}
+
+void LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gateway,
+                           std::span<Vm* const> vms) {
+  if (Lease* const lease = find_mutable_lease(config.id)) {
+    update_lease(*lease, config);
+    return;
   }
   if (std::ranges::count(released_leases_, config.id, &ReleasedLease::id) != 0) {
-    return nullptr;
+    return;
   }
+  const bool has_declared_guests = std::ranges::count_if(vms, &Vm::has_declared_guest) ==
+                                   std::ranges::count_if(config.vm_ids, &VmId::is_valid);
   // Without the previous lease's records, a new guest could get its predecessor's tuples (S10).
   bool may_lack_holds = config.is_reissued && !has_declared_guests;
   if (config.state != LeaseState::Withdrawn) {
     for (Lease* const other :
          list_overlapping_leases({config.address, config.first_port}, config.port_count)) {
-      withdraw_lease(*other);
+      withdraw_lease(other->config.id);
       may_lack_holds &= other->is_in_probation();
     }
   }
@@ -69,7 +75,9 @@ Lease* LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gat
   leases_by_block_.emplace(Endpoint{config.address, config.first_port}, &lease);
   unowned_ids_.push_back(config.id);
   host_.request_timeout(host_.current_time);
-  return &lease;
+  for (Vm* const vm : vms) {
+    offer_lease(lease, *vm);
+  }
 }
 
 std::vector<Lease*> LeaseTable::list_overlapping_leases(Endpoint first_endpoint,
@@ -88,9 +96,11 @@ std::vector<Lease*> LeaseTable::list_overlapping_leases(Endpoint first_endpoint,
   return leases;
 }
 
-void LeaseTable::withdraw_lease(Lease& lease) {
-  if (std::exchange(lease.config.state, LeaseState::Withdrawn) != LeaseState::Withdrawn) {
-    for (const Lease::Owner& owner : lease.owners) {
+void LeaseTable::withdraw_lease(LeaseId lease_id) {
+  Lease* const lease = find_mutable_lease(lease_id);
+  if (lease != nullptr &&
+      std::exchange(lease->config.state, LeaseState::Withdrawn) != LeaseState::Withdrawn) {
+    for (const Lease::Owner& owner : lease->owners) {
       owner.vm->handle_withdrawal();
     }
     host_.request_timeout(host_.current_time);
@@ -117,6 +127,11 @@ void LeaseTable::offer_lease(Lease& lease, Vm& vm) {
       owner.vm->handle_lease_change();
     }
   }
+  if (!lease.has_new_owner && vm.get_ports().has_served_datagrams(config.id)) {
+    lease.probation_end_time.reset();
+    // The flag does not outlive an agent.
+    lease.has_unowned_stray |= lease.probation != 0s && config.vm_ids.size() > 1;
+  }
   lease.owners.push_back({&vm, ports});
   vm.add_range(lease, ports);
   publish_owners(lease);
@@ -129,10 +144,11 @@ void LeaseTable::offer_all_leases(Vm& vm) {
 }
 
 void LeaseTable::remove_owner(Vm& vm) {
-  for (Lease* const lease : vm.get_ports().list_leases()) {
-    lease->owners.erase(std::ranges::find(lease->owners, &vm, &Lease::Owner::vm));
-    publish_owners(*lease);
-    unowned_ids_.push_back(lease->config.id);
+  for (const LeaseId lease_id : vm.get_ports().list_lease_ids()) {
+    Lease& lease = get_lease(lease_id);
+    lease.owners.erase(std::ranges::find(lease.owners, &vm, &Lease::Owner::vm));
+    publish_owners(lease);
+    unowned_ids_.push_back(lease_id);
   }
 }
 
@@ -144,7 +160,8 @@ void LeaseTable::publish_owners(const Lease& lease) {
   host_.store.set_lease_owners(lease.config.id, {indexes.data(), indexes.size()});
 }
 
-void LeaseTable::record_stray(Lease& lease, const flow::Key& key) {
+void LeaseTable::record_stray(LeaseId lease_id, const flow::Key& key) {
+  Lease& lease = get_lease(lease_id);
   host_.long_holds.renew_hold(key, lease.stream_reuse_delay, host_.current_time);
   host_.request_timeout(host_.long_holds.get_next_deadline());
   if (lease.is_in_probation()) {
@@ -164,8 +181,67 @@ void LeaseTable::record_port_loss(Duration duration, Endpoint endpoint) {
   }
 }
 
-bool LeaseTable::release_if_idle(Lease& lease) {
-  const LeaseId lease_id = lease.config.id;
+void LeaseTable::extend_hold(LeaseId lease_id, Duration duration) {
+  get_lease(lease_id).extend_hold(host_.outages, duration);
+}
+
+void LeaseTable::end_probations(const Vm& vm) {
+  const OutageClock& clock = host_.outages;
+  for (const auto& [lease_id, range] : vm.get_ports().get_ranges()) {
+    if (!range.lease->is_in_probation()) {
+      continue;
+    }
+    Lease& lease = get_lease(LeaseId(lease_id));
+    if (lease.probation_end_time < clock.get_listening_time(lease.config.address)) {
+      lease.probation_end_time.reset();
+    } else if (lease.probation_end_time >
+               clock.get_listening_deadline(lease.config.address, lease.probation)) {
+      // A loss that is reported late may have begun before the probation.
+      lease.restart_probation(clock);
+    }
+  }
+}
+
+void LeaseTable::restart_probation(LeaseId lease_id) {
+  if (Lease* const lease = find_mutable_lease(lease_id);
+      lease != nullptr && lease->is_in_probation() && !lease->has_resumed_probation) {
+    lease->restart_probation(host_.outages);
+  }
+}
+
+std::optional<ProbationProgress> LeaseTable::find_probation_progress(LeaseId lease_id,
+                                                                     bool is_routed,
+                                                                     bool expects_probes) const {
+  const Lease* const lease = find_lease(lease_id);
+  if (lease == nullptr || lease->probation == 0s) {
+    return std::nullopt;
+  }
+  if (!lease->probation_end_time) {
+    return ProbationProgress{.has_unowned_stray = lease->has_unowned_stray};
+  }
+  if (!is_routed && !lease->has_resumed_probation) {
+    return std::nullopt;
+  }
+  const Ipv4Address address = lease->config.address;
+  const Duration remaining_duration =
+      *lease->probation_end_time - host_.outages.get_listening_time(address) +
+      (expects_probes ? host_.outages.get_unverified_time(address) : 0s);
+  return ProbationProgress{std::clamp<Duration>(remaining_duration, 0s, lease->probation),
+                           lease->has_unowned_stray};
+}
+
+void LeaseTable::resume_probation(LeaseId lease_id, ProbationProgress progress) {
+  if (Lease* const lease = find_mutable_lease(lease_id);
+      lease != nullptr && lease->is_in_probation() && !lease->has_new_owner) {
+    lease->probation_end_time =
+        host_.outages.get_listening_deadline(lease->config.address, progress.remaining_duration);
+    lease->has_unowned_stray |= progress.has_unowned_stray;
+    lease->has_resumed_probation = true;
+  }
+}
+
+bool LeaseTable::release_if_idle(LeaseId lease_id) {
+  const Lease& lease = get_lease(lease_id);
   const Ipv4Address address = lease.config.address;
   if (host_.outages.get_listening_time(address) < lease.hold_end_time ||
       !std::ranges::all_of(
@@ -198,8 +274,8 @@ bool LeaseTable::release_if_idle(Lease& lease) {
 
 void LeaseTable::release_unowned_leases() {
   std::erase_if(unowned_ids_, [&](LeaseId lease_id) {
-    Lease* const lease = find_lease(lease_id);
-    return lease == nullptr || !lease->owners.empty() || release_if_idle(*lease);
+    const Lease* const lease = find_lease(lease_id);
+    return lease == nullptr || !lease->owners.empty() || release_if_idle(lease_id);
   });
   if (!unowned_ids_.empty()) {
     host_.request_timeout(host_.current_time + kUnownedCheckInterval);

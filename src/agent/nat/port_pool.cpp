@@ -103,17 +103,10 @@ PortPool::PortPool(const FlowTables& tables) : tables_(tables) {
   }
 }
 
-OwnedRange& PortPool::add_range(Lease& lease, flow::PortSpan ports) {
+OwnedRange& PortPool::add_range(const Lease& lease, flow::PortSpan ports) {
   const std::uint64_t lease_id = lease.config.id.get_value();
   OwnedRange& range = ranges_[lease_id] = {.lease = &lease, .ports = ports};
-  if (const auto entry = inherited_leases_.find(lease_id); entry != inherited_leases_.end()) {
-    range.is_open = range.was_open = true;
-    if (const bool serves_datagrams = entry->second; serves_datagrams && !lease.has_new_owner) {
-      lease.probation_end_time.reset();
-      // The flag does not outlive an agent.
-      lease.has_unowned_stray |= lease.probation != 0s && lease.config.vm_ids.size() > 1;
-    }
-  }
+  range.is_open = range.was_open = inherited_leases_.contains(lease_id);
   flow::VmState& state = tables_.get_state();
   if (state.min_range_size == 0 || ports.count < state.min_range_size) {
     state.min_range_size = ports.count;
@@ -127,32 +120,20 @@ void PortPool::remove_range(LeaseId lease_id) {
   invalidate_selection();
 }
 
-std::vector<Lease*> PortPool::list_leases() const {
-  std::vector<Lease*> leases;
+std::vector<LeaseId> PortPool::list_lease_ids() const {
+  std::vector<LeaseId> lease_ids;
   for (const auto& [lease_id, range] : ranges_) {
-    leases.push_back(range.lease);
+    lease_ids.emplace_back(lease_id);
   }
-  std::ranges::sort(leases, {}, [](const Lease* lease) { return lease->config.id; });
-  return leases;
+  std::ranges::sort(lease_ids);
+  return lease_ids;
 }
 
-void PortPool::end_probations(const OutageClock& clock) {
-  if (ready_count_ == active_count_) {
-    return;
-  }
-  std::uint32_t ready_count = 0;
-  for (auto& [lease_id, range] : ranges_) {
-    Lease& lease = *range.lease;
-    if (lease.probation_end_time < clock.get_listening_time(lease.config.address)) {
-      lease.probation_end_time.reset();
-    } else if (lease.probation_end_time >
-               clock.get_listening_deadline(lease.config.address, lease.probation)) {
-      // A loss that is reported late may have begun before the probation.
-      lease.restart_probation(clock);
-    }
-    ready_count += lease.is_active() && !lease.is_in_probation();
-  }
-  is_selection_current_ &= ready_count == ready_count_;
+void PortPool::detect_ended_probations() {
+  const auto ready_count = std::ranges::count_if(ranges_, [](const auto& entry) {
+    return entry.second.lease->is_active() && !entry.second.lease->is_in_probation();
+  });
+  is_selection_current_ &= std::cmp_equal(ready_count, active_count_ - probation_count_);
 }
 
 bool PortPool::select_ranges(std::uint32_t block_count) {
@@ -161,12 +142,11 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
     return false;
   }
   std::vector<OwnedRange*> ranges;
-  ready_count_ = probation_count_ = missing_port_count_ = 0;
+  probation_count_ = missing_port_count_ = 0;
   for (auto& [lease_id, range] : ranges_) {
     if (range.lease->is_active()) {
       ranges.push_back(&range);
       missing_port_count_ += range.lease->config.port_count - range.ports.count;
-      ready_count_ += !range.lease->is_in_probation();
       probation_count_ += range.lease->is_in_probation();
     } else {
       range.is_open = false;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "agent/nat/flow_tables.h"
-#include "agent/nat/lease_table.h"
+#include "agent/nat/lease.h"
 
 namespace blocknat::nat {
 
@@ -16,7 +16,7 @@ struct OwnedRange {
     return static_cast<std::uint16_t>(port - ports.first) < ports.count;
   }
 
-  Lease* lease = nullptr;
+  const Lease* lease = nullptr;
   flow::PortSpan ports{};
   /// New flows may use it.
   bool is_open = false;
@@ -53,7 +53,7 @@ class PortPool {
   explicit PortPool(const FlowTables& tables);
 
   /// Returns the new range. It is open if an earlier agent left it so.
-  OwnedRange& add_range(Lease& lease, flow::PortSpan ports);
+  OwnedRange& add_range(const Lease& lease, flow::PortSpan ports);
   void remove_range(LeaseId lease_id);
   OwnedRange* find_range(std::uint64_t lease_id) {
     const auto entry = ranges_.find(lease_id);
@@ -62,8 +62,13 @@ class PortPool {
   const OwnedRange& get_range(LeaseId lease_id) const { return ranges_.at(lease_id.get_value()); }
   Ranges& get_ranges() { return ranges_; }
   const Ranges& get_ranges() const { return ranges_; }
-  /// Ordered by ID.
-  std::vector<Lease*> list_leases() const;
+  /// In increasing order.
+  std::vector<LeaseId> list_lease_ids() const;
+  /// Returns true if an earlier agent left the lease open for UDP and ICMP.
+  bool has_served_datagrams(LeaseId lease_id) const {
+    const auto entry = inherited_leases_.find(lease_id.get_value());
+    return entry != inherited_leases_.end() && entry->second;
+  }
 
   /// Call it after a lease's state or probation has changed.
   void invalidate_selection() { is_selection_current_ = false; }
@@ -71,8 +76,8 @@ class PortPool {
     is_selection_current_ &= floor_port_count_ == port_count;
     floor_port_count_ = port_count;
   }
-  /// Ends the probations that are over.
-  void end_probations(const OutageClock& clock);
+  /// Invalidates the selection if a probation has ended since select_ranges.
+  void detect_ended_probations();
   /// Opens up to `block_count` active ranges, and closes the others. Returns true after a change.
   bool select_ranges(std::uint32_t block_count);
 
@@ -101,8 +106,6 @@ class PortPool {
   std::uint32_t missing_port_count_ = 0;
   std::uint32_t floor_port_count_ = 0;
   std::uint32_t floor_lease_count_ = 0;
-  /// The active ranges without a probation.
-  std::uint32_t ready_count_ = 0;
   std::uint32_t active_count_ = 0;
   std::uint32_t probation_count_ = 0;
   bool is_selection_current_ = false;

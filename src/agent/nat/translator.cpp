@@ -121,65 +121,23 @@ void Translator::remove_vm(VmId vm_id, MonotonicTime current_time) {
 void Translator::add_lease(const LeaseConfig& config, MonotonicTime current_time) {
   host_.advance_time(current_time);
   const auto gateway = gateways_.find(config.gateway_id);
-  const bool has_declared_guests = std::ranges::all_of(config.vm_ids, [&](VmId vm_id) {
-    const Vm* const vm = vms_.find_vm(vm_id);
-    return !vm_id.is_valid() || (vm != nullptr && vm->has_declared_guest());
-  });
-  Lease* const lease = leases_.add_lease(
-      config, gateway != gateways_.end() ? gateway->second : GatewayConfig{}, has_declared_guests);
-  if (lease == nullptr) {
-    return;
-  }
+  std::vector<Vm*> vms;
   for (const VmId vm_id : config.vm_ids) {
     if (Vm* const vm = vms_.find_vm(vm_id)) {
-      leases_.offer_lease(*lease, *vm);
+      vms.push_back(vm);
     }
   }
+  leases_.add_lease(config, gateway != gateways_.end() ? gateway->second : GatewayConfig{}, vms);
 }
 
 void Translator::withdraw_lease(LeaseId lease_id, MonotonicTime current_time) {
   host_.advance_time(current_time);
-  if (Lease* const lease = leases_.find_lease(lease_id)) {
-    leases_.withdraw_lease(*lease);
-  }
+  leases_.withdraw_lease(lease_id);
 }
 
 void Translator::restart_probation(LeaseId lease_id, MonotonicTime current_time) {
   host_.advance_time(current_time);
-  if (Lease* const lease = leases_.find_lease(lease_id);
-      lease != nullptr && lease->is_in_probation() && !lease->has_resumed_probation) {
-    lease->restart_probation(host_.outages);
-  }
-}
-
-std::optional<Translator::ProbationProgress> Translator::find_probation_progress(
-    LeaseId lease_id, bool is_routed, bool expects_probes) const {
-  const Lease* const lease = leases_.find_lease(lease_id);
-  if (lease == nullptr || lease->probation == 0s) {
-    return std::nullopt;
-  }
-  if (!lease->probation_end_time) {
-    return ProbationProgress{.has_unowned_stray = lease->has_unowned_stray};
-  }
-  if (!is_routed && !lease->has_resumed_probation) {
-    return std::nullopt;
-  }
-  const Ipv4Address address = lease->config.address;
-  const Duration remaining_duration =
-      *lease->probation_end_time - host_.outages.get_listening_time(address) +
-      (expects_probes ? host_.outages.get_unverified_time(address) : 0s);
-  return ProbationProgress{std::clamp<Duration>(remaining_duration, 0s, lease->probation),
-                           lease->has_unowned_stray};
-}
-
-void Translator::resume_probation(LeaseId lease_id, ProbationProgress progress) {
-  if (Lease* const lease = leases_.find_lease(lease_id);
-      lease != nullptr && lease->is_in_probation() && !lease->has_new_owner) {
-    lease->probation_end_time =
-        host_.outages.get_listening_deadline(lease->config.address, progress.remaining_duration);
-    lease->has_unowned_stray |= progress.has_unowned_stray;
-    lease->has_resumed_probation = true;
-  }
+  leases_.restart_probation(lease_id);
 }
 
 void Translator::import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time) {
@@ -262,7 +220,7 @@ void Translator::maintain_long_holds() {
     return;
   }
   const auto is_leased = [&](Endpoint endpoint) {
-    return !leases_.list_overlapping_leases(endpoint, LongHold::kGroupSize).empty();
+    return leases_.has_overlapping_lease(endpoint, LongHold::kGroupSize);
   };
   if (holds.handle_timeout(is_leased, host_.current_time)) {
     host_.sink.save_long_holds();

@@ -73,17 +73,17 @@ class Translator {
   /// For a lease that no border is known to have. Does nothing unless its block is in a probation
   /// (S11) that this agent has started.
   void restart_probation(LeaseId lease_id, MonotonicTime current_time);
-  struct ProbationProgress {
-    Duration remaining_duration{};
-    bool has_unowned_stray = false;
-  };
   /// Returns nothing if the lease has no probation, or if its time so far must not count.
   /// `is_routed` says that a border has the lease, and `expects_probes` that time counts only once
   /// an address probe has returned.
   std::optional<ProbationProgress> find_probation_progress(LeaseId lease_id, bool is_routed,
-                                                           bool expects_probes) const;
+                                                           bool expects_probes) const {
+    return leases_.find_probation_progress(lease_id, is_routed, expects_probes);
+  }
   /// Continues a predecessor's probation, unless the lease has a new owner.
-  void resume_probation(LeaseId lease_id, ProbationProgress progress);
+  void resume_probation(LeaseId lease_id, ProbationProgress progress) {
+    leases_.resume_probation(lease_id, progress);
+  }
   /// See LongHoldTable::import_holds. Call it before add_lease, or before add_vm in a recovery.
   void import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time);
   /// While false, the log cannot take long holds, so they keep their blocks leased. Initially true.

@@ -117,7 +117,7 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
     return;
   }
   const Endpoint endpoint = is_error ? quoted.source : parsed.destination;
-  Lease* const lease = leases.find_lease(packet.lease_id);
+  const Lease* const lease = leases.find_lease(packet.lease_id);
   if (lease == nullptr || !covers_endpoint(lease->config, endpoint)) {
     host.count_drop(DropReason::LeaseMismatch);
     return;
@@ -131,7 +131,7 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
   }
   host.count_drop(DropReason::Unsolicited);
   if (is_datagram(parsed)) {
-    leases.record_stray(*lease, make_key(flow::Direction::Inbound, parsed));
+    leases.record_stray(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
   }
 }
 
@@ -203,7 +203,7 @@ void translate_inbound(std::span<Packet> packets, MonotonicTime current_time) {
 void Translator::record_discarded_packet(const Packet& packet, MonotonicTime current_time) {
   host_.advance_time(current_time);
   ParsedPacket parsed;
-  Lease* const lease = leases_.find_lease(packet.lease_id);
+  const Lease* const lease = leases_.find_lease(packet.lease_id);
   if (lease == nullptr || parse_packet(packet.get_bytes(), parsed) != ParseStatus::Ok ||
       !is_datagram(parsed) || !covers_endpoint(lease->config, parsed.destination)) {
     return;
@@ -220,7 +220,7 @@ void Translator::record_discarded_packet(const Packet& packet, MonotonicTime cur
     return verdict != flow::Verdict::NoFlow && verdict != flow::Verdict::LeaseMismatch;
   });
   if (!has_record) {
-    leases_.record_stray(*lease, make_key(flow::Direction::Inbound, parsed));
+    leases_.record_stray(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
   }
 }
 

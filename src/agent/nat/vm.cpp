@@ -213,7 +213,7 @@ void Vm::destroy_tables() {
   tables_.destroy_tables();
 }
 
-void Vm::add_range(Lease& lease, flow::PortSpan ports) {
+void Vm::add_range(const Lease& lease, flow::PortSpan ports) {
   OwnedRange& range = ports_.add_range(lease, ports);
   range.survey.totals = range.credited_totals = host_.outages.get_totals(lease.config.address);
   range.credited_totals.outage -= downtime_;

@@ -8,6 +8,7 @@
 #include "agent/flow/forwarding.h"
 #include "agent/nat/collision_detector.h"
 #include "agent/nat/demand_planner.h"
+#include "agent/nat/lease_table.h"
 #include "agent/nat/maintenance_scheduler.h"
 #include "agent/nat/pending_packet_queue.h"
 #include "agent/nat/port_searcher.h"
@@ -39,7 +40,7 @@ class Vm final : public flow::FlowListener {
   void destroy_tables();
 
   // For LeaseTable (vm.cpp).
-  void add_range(Lease& lease, flow::PortSpan ports);
+  void add_range(const Lease& lease, flow::PortSpan ports);
   void remove_range(LeaseId lease_id) { ports_.remove_range(lease_id); }
   void handle_lease_change();
   void handle_withdrawal();

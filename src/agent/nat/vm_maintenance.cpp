@@ -55,7 +55,10 @@ void Vm::advance_sweep() {
 void Vm::evaluate_needs() {
   flow::VmState& state = get_state();
   ports_.set_floor(gateway_.min_ports_per_vm);
-  ports_.end_probations(host_.outages);
+  if (ports_.get_probation_count() != 0) {
+    leases_.end_probations(*this);
+    ports_.detect_ended_probations();
+  }
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
       std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_open_limit()));
@@ -166,14 +169,14 @@ void Vm::release_idle_leases() {
     const bool was_open = std::exchange(range.was_open, range.is_open);
     if (has_used_identifications && (was_open || !range.is_idle)) {
       // A receiver may keep a fragment whose identification is one of the lease's ports.
-      range.lease->extend_hold(host_.outages, gateway_.reuse_delay);
+      leases_.extend_hold(LeaseId(lease_id), gateway_.reuse_delay);
     }
   }
-  std::vector<Lease*> leases = ports_.list_leases();
+  const std::vector<LeaseId> lease_ids = ports_.list_lease_ids();
   std::size_t released_count = 0;
-  for (auto lease = leases.rbegin();
-       lease != leases.rend() && released_count < kMaxReleasesPerEvaluation; ++lease) {
-    released_count += leases_.release_if_idle(**lease);
+  for (auto lease_id = lease_ids.rbegin();
+       lease_id != lease_ids.rend() && released_count < kMaxReleasesPerEvaluation; ++lease_id) {
+    released_count += leases_.release_if_idle(*lease_id);
   }
 }
 
