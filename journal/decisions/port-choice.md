@@ -8,7 +8,7 @@ one address. A VM here starts with 64 ports.
 
 | Bug | Before | After, on both packet paths |
 | --- | --- | --- |
-| N248: two addresses of a load balancer, one backend | 5 to 9 of 100 connections reset | 0 of 100, and 0 of 4,000 with 2,000 at a time |
+| N248: two addresses of a load balancer, one backend | 5 to 9 of 100 connections reset | 0 of 100. With 2,000 at a time: 0, 0 and 1 of 4,000 in three runs on a busy machine; the cause of that one is unknown. |
 | N249: an address is added to a full pool | Passive FTP sessions use two addresses | 0 of 500 |
 | N253: 4 VMs open 300 one-way UDP sockets a second | The address is exhausted within a minute | 0 of 102,000 datagrams lost |
 | The lookups of a TCP crawler with 330 blocks | 240 of 300 blocks stayed leased in a prototype's run | 16 stay leased 100 s after the connections |
