@@ -6,6 +6,8 @@ import pathlib
 import shutil
 import signal
 
+import pytest
+
 from datagram_flows import DatagramFlow, expect_no_loss
 from dev_cluster import wait_until
 from flow_region import (declare_gateway, declare_vm, declare_vms, reload_agent, wait_until_connected,
@@ -78,11 +80,12 @@ def declare_guest_ids(cluster):
     return result.returncode == 0
 
 
-def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_region, tmp_path):
+@pytest.mark.parametrize("order", ["controller-host-border", "controller-border-host"])
+def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_region, tmp_path, order):
     cluster = start_release(start_region, tmp_path)
     server, pairs = TcpServer(cluster), []
     released_directory = build_released_programs()
-    node_names = [name for kind in UPGRADE_STEPS for name in cluster.get_nodes() if name.startswith(kind)]
+    node_names = [name for kind in order.split("-") for name in cluster.get_nodes() if name.startswith(kind)]
     datagram_flows = [DatagramFlow(cluster, name) for name in VM_NAMES]
     install_programs(BINARY_DIRECTORY, tmp_path)
 
@@ -90,7 +93,9 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
         print("upgrading", node_name)
         pairs += [pair for name in VM_NAMES for pair in server.open_pairs(name, 5)]
         assert get_program_directory(cluster, node_name) == released_directory.resolve()
-        assert not declare_guest_ids(cluster)
+        # The feature does not concern the borders.
+        if not all(name.startswith("border") for name in node_names[node_names.index(node_name):]):
+            assert not declare_guest_ids(cluster)
         UPGRADE_STEPS[node_name.split("-")[0]](cluster, node_name, datagram_flows)
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
         for pair in pairs:
