@@ -7,6 +7,7 @@ import time
 
 import pytest
 from datagram_flows import open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
+from dev_cluster import wait_until
 from flow_region import (PORTS_PER_ADDRESS, declare_gateway, declare_vm, list_leases, wait_for_floors,
                          wait_until_connected)
 from tcp_pairs import SERVER_ADDRESS
@@ -76,8 +77,11 @@ def count_misdeliveries(create_cluster, tmp_path, border_count, rules, payload_s
             time.sleep(0.3)
         cluster.run_in(namespace, "nft", f"delete table {table}")
         wait_until_connected(cluster, "new")
+        # The old block is the last one of `new`, unless its streams have resumed in time to keep it on host-0.
+        wait_until(lambda: len(list_leases(cluster, "shop")) == PORTS_PER_ADDRESS // gateway["block_size"], 60,
+                   "a lease on every block")
         capture = cluster.create_socket("new", socket.SOCK_RAW, socket.IPPROTO_UDP)
-        send_from_ports(cluster, "new", range(2000, 32000), server.getsockname())
+        send_from_ports(cluster, "new", range(2000, 62000), server.getsockname())
         return len(capture_stream_ports(capture))
 
 
