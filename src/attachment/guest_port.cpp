@@ -319,9 +319,13 @@ void GuestPort::send_resets() {
     return;
   }
   if (is_guest_present()) {
-    PacketCopies packets = resets_.take_packets(identity_.get_mac_address(), kResetBatchSize);
-    send_packets(view_packets(packets));
-    reset_timer_.set_timeout(kResetBatchInterval);
+    PacketCopies packets = resets_.build_packets(identity_.get_mac_address(), kResetBatchSize);
+    // Nothing else repeats a reset, and the guest ignores a duplicate.
+    const bool is_sent = device_.send_packets_now(view_packets(packets));
+    if (is_sent) {
+      resets_.remove_resets(static_cast<int>(packets.size()));
+    }
+    reset_timer_.set_timeout(is_sent ? kResetBatchInterval : kMinResetQueryInterval);
     return;
   }
   ArpFrame query = gateway->make_guest_query();

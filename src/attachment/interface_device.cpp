@@ -145,9 +145,9 @@ void InterfaceDevice::receive_arp_frames() {
   }
 }
 
-bool InterfaceDevice::send_packets(Packets packets) {
+std::optional<const WriteGate*> InterfaceDevice::open_write_gate() {
   if (!binding_ || !has_same_port() || would_bypass_rules()) {
-    return false;
+    return std::nullopt;
   }
   const WriteGate* gate = nullptr;
   if (binding_->watch_index != 0) {
@@ -155,15 +155,33 @@ bool InterfaceDevice::send_packets(Packets packets) {
                                                    context_.finish_sends);
   }
   if (gate == nullptr && (binding_->watch_index != 0 || !has_same_guest())) {
+    return std::nullopt;
+  }
+  return gate;
+}
+
+bool InterfaceDevice::send_packets_now(Packets packets) {
+  const std::optional<const WriteGate*> gate = open_write_gate();
+  if (!gate) {
+    return false;
+  }
+  port_->send_gated_packets(packets, *gate);
+  // Only this thread opens a gate, so one that is open now was open for every write.
+  return *gate == nullptr || context_.guest_watcher->is_write_gate_open(binding_->watch_index);
+}
+
+bool InterfaceDevice::send_packets(Packets packets) {
+  const std::optional<const WriteGate*> gate = open_write_gate();
+  if (!gate) {
     return false;
   }
   if (port_->has_segment_size_lookup()) {
-    port_->send_gated_packets(packets, gate);
+    port_->send_gated_packets(packets, *gate);
   } else {
     // The header is copied, so that queued packets never reach a station that replaces the VM.
     context_.send_packets(vm_id_.get_value(), packets,
                           std::bind_front(write_frames, port_->get_descriptor(),
-                                          port_->get_gateway().get_outgoing_header(), gate));
+                                          port_->get_gateway().get_outgoing_header(), *gate));
   }
   return true;
 }

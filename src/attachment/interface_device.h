@@ -64,12 +64,15 @@ class InterfaceDevice final : public VmDevice {
   std::size_t discard_queued() override { return port_->discard_queued(); }
   std::size_t discard_expired() override { return port_->discard_expired(); }
   bool send_packets(Packets packets) override;
+  bool send_packets_now(Packets packets) override;
   void send_arp_frame(const ArpFrame& frame) override { port_->send_arp_frame(frame); }
   bool has_same_guest() override;
   bool has_same_port() override;
 
  private:
   bool would_bypass_rules() const;
+  /// Returns nothing if no packet may be sent, and null if the device has no watch.
+  std::optional<const WriteGate*> open_write_gate();
 
   InterfaceContext& context_;
   VmId vm_id_;

@@ -1,5 +1,6 @@
 #include "attachment/reset_queue.h"
 
+#include <algorithm>
 #include <boost/endian/conversion.hpp>
 
 #include "packet/build.h"
@@ -50,12 +51,15 @@ MacAddress ResetQueue::get_mac_address() const {
   return mac_address;
 }
 
-std::vector<std::vector<std::uint8_t>> ResetQueue::take_packets(const MacAddress& mac_address,
-                                                                int max_count) {
+std::vector<std::vector<std::uint8_t>> ResetQueue::build_packets(const MacAddress& mac_address,
+                                                                 int max_count) {
   std::vector<std::vector<std::uint8_t>> packets;
-  const bool is_for_station = resets_.mac_address() == 0 || get_mac_address() == mac_address;
-  for (; is_for_station && has_deliverable_resets() && max_count > 0; --max_count) {
-    const proto::TcpReset& reset = *resets_.resets().rbegin();
+  if (resets_.mac_address() != 0 && get_mac_address() != mac_address) {
+    resets_ = proto::GuestResets();
+  }
+  const int packet_count = is_deliverable_ ? std::min(max_count, resets_.resets_size()) : 0;
+  for (int index = 1; index <= packet_count; ++index) {
+    const proto::TcpReset& reset = resets_.resets(resets_.resets_size() - index);
     packets.emplace_back(sizeof(Ipv4Header) + sizeof(TcpHeader));
     build_tcp_packet(
         packets.back(),
@@ -64,12 +68,15 @@ std::vector<std::vector<std::uint8_t>> ResetQueue::take_packets(const MacAddress
          reset.sequence(),
          reset.acknowledgment(),
          kTcpRst | kTcpAck});
-    resets_.mutable_resets()->RemoveLast();
-  }
-  if (!is_for_station || resets_.resets().empty()) {
-    resets_ = proto::GuestResets();
   }
   return packets;
+}
+
+void ResetQueue::remove_resets(int packet_count) {
+  resets_.mutable_resets()->DeleteSubrange(resets_.resets_size() - packet_count, packet_count);
+  if (resets_.resets().empty()) {
+    resets_ = proto::GuestResets();
+  }
 }
 
 }  // namespace blocknat::attachment

@@ -26,9 +26,12 @@ class ResetQueue {
   bool has_deliverable_resets() const { return is_deliverable_ && !resets_.resets().empty(); }
   /// Returns the only station that may get them, or zero for the guest with the VM's `guest_id`.
   MacAddress get_mac_address() const;
-  /// Removes up to `max_count` resets, and returns their packets. If they are not for the station
-  /// with `mac_address`, it removes all and returns none.
-  std::vector<std::vector<std::uint8_t>> take_packets(const MacAddress& mac_address, int max_count);
+  /// Returns the packets of the last `max_count` resets. If they are not for the station with
+  /// `mac_address`, it removes all and returns none.
+  std::vector<std::vector<std::uint8_t>> build_packets(const MacAddress& mac_address,
+                                                       int max_count);
+  /// Removes the resets of the `packet_count` packets that build_packets has just returned.
+  void remove_resets(int packet_count);
 
  private:
   /// Returns false if the queue is full.

@@ -60,6 +60,9 @@ class VmDevice {
   virtual std::size_t discard_expired() = 0;
   /// Returns false, and sends nothing, if another guest may have the device.
   virtual bool send_packets(Packets packets) = 0;
+  /// Like send_packets, but on this thread. Also returns false if a change of the device may have
+  /// stopped some of `packets`.
+  virtual bool send_packets_now(Packets packets) = 0;
   virtual void send_arp_frame(const ArpFrame& frame) = 0;
 
   /// Returns false if another guest may have got the device since its last reported change.

@@ -23,8 +23,10 @@ TEST(ResetQueueTest, GuestWithAnIdGetsItsResetsOnAnyDevice) {
   queue.add_packet(make_segment(kTcpAck), {});
   queue.add_packet(make_segment(), {});
 
-  EXPECT_EQ(queue.take_packets(kSecondAddress, 10),
+  EXPECT_EQ(queue.build_packets(kSecondAddress, 10),
             std::vector<std::vector<std::uint8_t>>{make_segment()});
+  EXPECT_EQ(queue.build_packets(kSecondAddress, 10).size(), 1);
+  queue.remove_resets(1);
   EXPECT_FALSE(queue.has_deliverable_resets());
 }
 
@@ -32,12 +34,14 @@ TEST(ResetQueueTest, OtherGuestGetsItsResetsOnlyAfterAMoveAndByItsAddress) {
   ResetQueue source;
   source.add_packet(make_segment(), kSecondAddress);
   source.add_packet(make_segment(), kFirstAddress);
-  EXPECT_TRUE(source.take_packets(kFirstAddress, 10).empty());
+  EXPECT_TRUE(source.build_packets(kFirstAddress, 10).empty());
 
   for (const MacAddress& station : {kFirstAddress, kSecondAddress}) {
     ResetQueue destination;
     destination.add_moved_resets(source.get_resets());
-    EXPECT_EQ(destination.take_packets(station, 10).size(), station == kFirstAddress ? 1 : 0);
+    const int packet_count = station == kFirstAddress ? 1 : 0;
+    ASSERT_EQ(destination.build_packets(station, 10).size(), packet_count);
+    destination.remove_resets(packet_count);
     EXPECT_FALSE(destination.has_deliverable_resets());
   }
 }

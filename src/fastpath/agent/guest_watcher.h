@@ -66,6 +66,9 @@ class GuestWatcher {
   /// false. Before it reopens a gate, it calls `finish_writes`, which must end every use of it.
   const WriteGate* open_write_gate(std::uint32_t watch_index, std::uint64_t device_id,
                                    const std::function<void()>& finish_writes);
+  bool is_write_gate_open(std::uint32_t watch_index) const {
+    return flow::load_shared(watches_[watch_index].write_gate) == GuestWatch::kGateOpen;
+  }
 
  private:
   /// Returns the index of the interface's watch, or 0 if all are in use. A new watch is disarmed.

@@ -1,14 +1,19 @@
 """A guest that moves learns that its idle connections have ended, and no other guest does."""
 
+import concurrent.futures
 import socket
+import struct
 
 import pytest
 
-from attachments import FAST_PATH_MODES, declare_vm, run_ip_commands, start_region
+from attachments import FAST_PATH_MODES, declare_vm, get_link, run_ip_commands, start_region
 from dev_cluster import wait_until
 from guests import ETH_P_IP, FIRST_MAC_ADDRESS, INTERFACE, SECOND_MAC_ADDRESS, VethGuest, attach_guest, receives_text
 from network_namespace import NetworkNamespace
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_connected
+
+RTM_DELNEIGH, NLM_F_REQUEST, NDA_DST = 29, 1, 1
+WATCH_NEIGHBOR_ADDRESS = "192.0.0.8"
 
 
 @pytest.fixture
@@ -82,6 +87,34 @@ def test_guest_that_returns_on_a_new_device_gets_resets(create_cluster, namespac
     unplug_guest(cluster)
 
     plug_guest(cluster, namespace, "host-0", SECOND_MAC_ADDRESS, guest_id="web")
+
+    assert_reset(pairs)
+
+
+def disarm_watch_on_first_packet(capture, netlink, interface_index):
+    """Starting `ip` would take longer than the agent's batch of resets."""
+    body = struct.pack("B3xi4xHH4s", socket.AF_INET, interface_index, 8, NDA_DST,
+                       socket.inet_aton(WATCH_NEIGHBOR_ADDRESS))
+    request = struct.pack("IHH8x", 16 + len(body), RTM_DELNEIGH, NLM_F_REQUEST) + body
+    capture.recv(1)
+    netlink.send(request)
+
+
+@pytest.mark.parametrize("fast_path", FAST_PATH_MODES)
+def test_resets_are_repeated_after_a_watch_is_disarmed_during_their_batch(create_cluster, namespace, fast_path):
+    cluster = start_region(create_cluster(), fast_path)
+    pairs = open_idle_connections(cluster, namespace, guest_id="web")
+    unplug_guest(cluster)
+    plug_guest(cluster, namespace, "host-0", SECOND_MAC_ADDRESS)
+    capture = namespace.call(lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)))
+    capture.settimeout(20)
+    netlink = cluster.call_in("host-0", lambda: socket.socket(socket.AF_NETLINK, socket.SOCK_RAW))
+
+    with capture, netlink, concurrent.futures.ThreadPoolExecutor(1) as executor:
+        disarming = executor.submit(disarm_watch_on_first_packet, capture, netlink,
+                                    get_link(cluster, "host-0", INTERFACE)["ifindex"])
+        attach_guest(cluster, "web", INTERFACE)
+        disarming.result()
 
     assert_reset(pairs)
 
