@@ -44,6 +44,27 @@ thread. Peers pull over the agents' port for the same reason: the API and the pe
 - A host that is destroyed loses what it had not reported. In a large region, so does one whose last 30 s were only in the memory of
   controllers that all crash too.
 
+## Limits on a host (N344)
+
+A reviewer, a model, found that a host could store any number of periods for any hour up to the year 9983. Future hours were never
+summarized or expired, and a period with an expired hour, as from a clock at 1970, was confirmed and dropped without a log line.
+
+| Option for a wrong hour | Outcome |
+| --- | --- |
+| Neither store nor confirm it | Not built. The counts never reach a bill, and such periods fill the agent's reports. |
+| The controller stores it in the current hour | Not built. Two controllers can choose different hours, and count it twice. |
+| The receipt rejects it, and the agent moves it to the current hour | Chosen. One node decides, and the period keeps its ID. |
+
+A host may have 4,096 periods in an hour, which takes more than one agent restart or first VM per second. The cost is one more index
+lookup for each reported period. Pulls have no limit, so that replicas converge. What remains:
+
+- The limit applies to the number of periods. Their names and counts are trusted, and only the message size limits their gateways.
+- A clock that is slow by less than 90 days, or fast by one hour, puts its traffic in the wrong hour until the first receipt.
+- A final period between 2026 and the oldest stored hour is dropped and counted. It may be from a slow clock during an outage of the
+  controllers, but it cannot be told from one that was counted before its host was switched off.
+- A moved period is counted twice if the host loses power before its next write and returns in a later hour, or if a controller with
+  the same wrong clock had stored it and not replicated it yet.
+
 ## Prometheus
 
 `increase()` omits a series' first value and takes any decrease for a reset, which with a lifetime total would bill everything again. The

@@ -114,6 +114,20 @@ void UsageLedger::handle_receipt(const proto::UsageReceipt& receipt, std::int64_
     } else if (std::abs(offset_ms - state_.clock_offset_ms()) > kClockToleranceMs) {
       state_.set_clock_offset_ms(offset_ms);
     }
+    correct_period_hours(receipt);
+  }
+}
+
+void UsageLedger::correct_period_hours(const proto::UsageReceipt& receipt) {
+  const auto& ids = receipt.misdated_period_ids();
+  const std::int64_t hour = receipt.time_unix_ms() / kMillisecondsPerHour;
+  for (proto::UsagePeriod& period : *state_.mutable_periods()) {
+    // After an earlier receipt, a controller may have stored the period with its corrected hour.
+    if (std::abs(period.hour() - hour) > 1 &&
+        std::find(ids.begin(), ids.end(), period.id()) != ids.end()) {
+      period.set_hour(hour);
+      period.set_has_gap(true);
+    }
   }
 }
 

@@ -55,6 +55,8 @@ class UsageLedger {
 
  private:
   std::int64_t get_hour(std::int64_t unix_ms) const;
+  /// Moves the periods that `receipt` lists as misdated to its hour.
+  void correct_period_hours(const proto::UsageReceipt& receipt);
   proto::UsagePeriod* find_open_period();
   /// Adds `usage` to the open period, which it opens for `hour` if there is none.
   proto::UsagePeriod& add_usage(UsageByGateway usage, std::int64_t hour);

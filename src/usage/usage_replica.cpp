@@ -23,6 +23,9 @@ constexpr Duration kMinReopenDelay = 10s;
 constexpr Duration kMaxReopenDelay = 10min;
 /// A period that a peer lacks is summarized after this many hours, if a majority has it.
 constexpr std::int64_t kMaxUnsummarizedHours = 24;
+/// The start of 2026, before which no release recorded usage.
+constexpr std::int64_t kMinPlausibleHour = 490'896;
+constexpr Duration kDropLogInterval = 1min;
 
 }  // namespace
 
@@ -75,9 +78,10 @@ bool UsageReplica::handle_changes(const std::string& peer_name, const std::strin
 }
 
 void UsageReplica::set_wall_time(WallTime wall_time, MonotonicTime current_time) {
+  max_clock_offset_ = wall_time.get_latest_unix_ms() * 1ms - current_time.time_since_epoch();
   clock_offset_.reset();
   if (wall_time.is_compared && wall_time.uncertainty_ms == 0) {
-    clock_offset_ = wall_time.unix_ms * 1ms - current_time.time_since_epoch();
+    clock_offset_ = max_clock_offset_;
   }
 }
 
@@ -176,14 +180,50 @@ proto::UsageReceipt UsageReplica::merge_report(const std::string& host_name,
   }
   const std::int64_t replicated_change_number = get_replicated_change_number(get_majority_count());
   for (const proto::UsagePeriod& period : report.periods()) {
-    // An invalid period is confirmed too, so that it does not hold up the later ones.
-    const bool is_valid = period.host() == host_name && period.id() != 0 && is_valid_period(period);
-    if ((!is_valid || store_->merge_period(period) <= replicated_change_number) &&
-        period.is_final()) {
+    if (period.host() != host_name || period.id() == 0 || !is_valid_period(period)) {
+      drop_period(host_name, period, "its host, ID, names or counts are invalid", receipt,
+                  current_time);
+      continue;
+    }
+    const bool is_new = !store_->has_period(period);
+    if (is_new && is_misdated(period, current_time)) {
+      // While the clocks disagree, this controller's may be the wrong one. The agent repeats it.
+      if (clock_offset_) {
+        receipt.add_misdated_period_ids(period.id());
+      }
+    } else if (store_->has_hour_expired(period.hour())) {
+      drop_period(host_name, period, "its hour has expired", receipt, current_time);
+    } else if (is_new &&
+               store_->count_periods(period.hour(), host_name) >= kMaxPeriodsPerHostAndHour) {
+      drop_period(host_name, period, "the host has too many periods in that hour", receipt,
+                  current_time);
+    } else if (store_->merge_period(period) <= replicated_change_number && period.is_final()) {
       receipt.add_replicated_period_ids(period.id());
     }
   }
   return receipt;
+}
+
+bool UsageReplica::is_misdated(const proto::UsagePeriod& period, MonotonicTime current_time) const {
+  const std::int64_t hour = (current_time.time_since_epoch() + max_clock_offset_) / 1h;
+  // A final period may be that old because its host was off, and may have been counted already.
+  return period.hour() > hour + 1 || period.hour() < kMinPlausibleHour ||
+         (clock_offset_ && !period.is_final() && period.hour() < hour - kUsageRetentionHours);
+}
+
+void UsageReplica::drop_period(const std::string& host_name, const proto::UsagePeriod& period,
+                               std::string_view reason, proto::UsageReceipt& receipt,
+                               MonotonicTime current_time) {
+  if (!period.is_final()) {
+    return;
+  }
+  receipt.add_replicated_period_ids(period.id());
+  ++dropped_period_count_;
+  if (current_time >= next_drop_log_time_) {
+    next_drop_log_time_ = current_time + kDropLogInterval;
+    spdlog::warn("dropped a usage period of host={} hour={}: {}; dropped_period_count={}",
+                 host_name, period.hour(), reason, dropped_period_count_);
+  }
 }
 
 std::int64_t UsageReplica::get_replicated_change_number(std::size_t replica_count) const {

@@ -114,7 +114,8 @@ void UsageService::run_thread(const TlsContext& tls, const Options& options) {
     replica.handle_timeout(get_monotonic_time());
     timer.set_timeout(kTickInterval);
     const std::scoped_lock lock(metrics_mutex_);
-    metrics_ = {replica.get_lifetime_totals(), replica.get_failure_count()};
+    metrics_ = {replica.get_lifetime_totals(), replica.get_failure_count(),
+                replica.get_dropped_period_count()};
   });
   timer.set_timeout(0s);
   loop_.run();

@@ -23,6 +23,7 @@ class UsageService {
     /// See UsageReplica::get_lifetime_totals.
     std::shared_ptr<const LifetimeTotals> lifetime_totals;
     std::uint64_t failure_count = 0;
+    std::uint64_t dropped_period_count = 0;
   };
 
   ~UsageService() { stop_thread(); }

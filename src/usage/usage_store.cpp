@@ -145,6 +145,24 @@ std::int64_t UsageStore::merge_period(const proto::UsagePeriod& period) {
   return change_number_;
 }
 
+bool UsageStore::has_period(const proto::UsagePeriod& period) {
+  return database_
+      .select_integer(
+          "SELECT 1 FROM periods WHERE hour = ?1 AND host_key = ?2 AND id = ?3 UNION ALL "
+          "SELECT 1 FROM summarized_periods WHERE hour = ?1 AND host_key = ?2 AND id = ?3",
+          period.hour(), get_host_key(period.host()), period.id())
+      .has_value();
+}
+
+std::int64_t UsageStore::count_periods(std::int64_t hour, std::string_view host_name) {
+  return database_
+      .select_integer(
+          "SELECT (SELECT count(*) FROM periods WHERE hour = ?1 AND host_key = ?2) + "
+          "(SELECT count(*) FROM summarized_periods WHERE hour = ?1 AND host_key = ?2)",
+          hour, get_host_key(host_name))
+      .value_or(0);
+}
+
 void UsageStore::add_placeholders(proto::UsagePeriod placeholder, std::int64_t start_hour) {
   for (; placeholder.hour() >= start_hour; placeholder.set_hour(placeholder.hour() - 1)) {
     if (!has_reported(placeholder.hour(), get_host_key(placeholder.host()))) {

@@ -49,6 +49,11 @@ class UsageStore {
 
   /// Returns the number of a change that includes `period`, or 0 if it needs no replication.
   std::int64_t merge_period(const proto::UsagePeriod& period);
+  /// Returns whether a version of `period` is stored or summarized.
+  bool has_period(const proto::UsagePeriod& period);
+  /// Includes summarized periods and a placeholder.
+  std::int64_t count_periods(std::int64_t hour, std::string_view host_name);
+  bool has_hour_expired(std::int64_t hour) const { return hour < first_hour_; }
   /// Adds `placeholder` to each hour from `start_hour` to its own for which its host has no period.
   void add_placeholders(proto::UsagePeriod placeholder, std::int64_t start_hour);
 

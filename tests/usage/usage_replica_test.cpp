@@ -31,6 +31,7 @@ struct Host {
   agent::UsageLedger ledger;
   proto::HostConfig config;
   agent::VmTraffic vm{.state_id = 1, .gateway_uid = 1};
+  std::int64_t clock_error_ms = 0;
 };
 
 class UsageReplicaTest : public testing::Test {
@@ -66,8 +67,9 @@ class UsageReplicaTest : public testing::Test {
   }
 
   void sample_host(Host& host) {
-    host.ledger.record_sample({&host.vm, 1}, host.config,
-                              {get_unix_ms(), current_time.time_since_epoch()});
+    host.ledger.record_sample(
+        {&host.vm, 1}, host.config,
+        {get_unix_ms() + host.clock_error_ms, current_time.time_since_epoch()});
   }
 
   void sample_hosts() {
@@ -83,14 +85,14 @@ class UsageReplicaTest : public testing::Test {
 
   void send_report(int host_index, int replica_index) {
     Host& host = hosts[host_index];
+    const std::int64_t unix_ms = get_unix_ms() + host.clock_error_ms;
     proto::UsageReceipt receipt;
     ASSERT_TRUE(receipt.ParseFromString(
         replicas[replica_index]
             ->handle_request({Role::Agent, host.name},
-                             host.ledger.make_report(get_unix_ms()).SerializeAsString(),
-                             current_time)
+                             host.ledger.make_report(unix_ms).SerializeAsString(), current_time)
             .value_or("")));
-    host.ledger.handle_receipt(receipt, get_unix_ms());
+    host.ledger.handle_receipt(receipt, unix_ms);
   }
 
   void pull_changes(int index, int peer_index) {
@@ -241,6 +243,93 @@ TEST_F(UsageReplicaTest, IgnoresAnotherHostsPeriodsAndInvalidNames) {
   send_report(0, 0);
   send_report(1, 0);
   current_time += 1h;
+  EXPECT_THAT(describe_usage(0), IsEmpty());
+}
+
+class WrongHostClockTest : public UsageReplicaTest,
+                           public testing::WithParamInterface<std::int64_t> {};
+
+TEST_P(WrongHostClockTest, CountsItsTrafficOnceInTheCurrentHour) {
+  hosts[0] = Host(0);
+  hosts[0].clock_error_ms = GetParam() * kMillisecondsPerHour;
+  sample_host(hosts[0]);
+  add_flows(0, 5);
+  send_report(0, 0);
+  add_flows(0, 6);
+  synchronize_replicas();
+  current_time += 1h;
+  synchronize_replicas();
+
+  for (int index = 0; index < kReplicaCount; ++index) {
+    EXPECT_THAT(describe_usage(index), ElementsAre("0 g0=11 incomplete"));
+    EXPECT_EQ(get_lifetime_flows(index), 11);
+    EXPECT_EQ(replicas[index]->get_dropped_period_count(), 0);
+  }
+  EXPECT_EQ(hosts[0].ledger.get_state().periods_size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ErrorHours, WrongHostClockTest,
+                         testing::Values(2, 900'000, -kUsageRetentionHours - 1, -kFirstHour));
+
+TEST_F(UsageReplicaTest, RepeatedReceiptDoesNotMoveAPeriodAgain) {
+  proto::UsageReceipt receipt;
+  receipt.add_misdated_period_ids(hosts[0].ledger.get_state().periods(0).id());
+  current_time += 1h;
+  receipt.set_time_unix_ms(get_unix_ms());
+  receipt.set_report_time_unix_ms(get_unix_ms());
+  hosts[0].ledger.handle_receipt(receipt, get_unix_ms());
+  EXPECT_EQ(hosts[0].ledger.get_state().periods(0).hour(), kFirstHour);
+}
+
+TEST_F(UsageReplicaTest, ControllerWithASlowClockLeavesThePeriodWithItsHost) {
+  add_flows(0, 5);
+  hosts[0].ledger.close_period();
+  replicas[0]->set_wall_time(
+      {.unix_ms = get_unix_ms() - 5 * kMillisecondsPerHour, .is_compared = false}, current_time);
+  send_report(0, 0);
+  EXPECT_THAT(read_page(0, {0, kFirstHour + 1, "", kFirstHour, 9999}).rows, IsEmpty());
+
+  current_time += 1h;
+  synchronize_replicas();
+  EXPECT_THAT(describe_usage(0), ElementsAre("0 g0=5"));
+}
+
+TEST_F(UsageReplicaTest, LimitsTheNewPeriodsOfOneHostAndHour) {
+  add_flows(0, 1);
+  proto::UsageReport report;
+  for (int id = 1; id <= UsageReplica::kMaxPeriodsPerHostAndHour + 3; ++id) {
+    proto::UsagePeriod& period = *report.add_periods() = hosts[0].ledger.get_state().periods(0);
+    period.set_id(id);
+    period.set_is_final(true);
+  }
+  proto::UsagePeriod& update = *report.add_periods() = report.periods(0);
+  update.mutable_gateways(0)->set_counts(0, 11);
+  replicas[0]->handle_request({Role::Agent, "host-0"}, report.SerializeAsString(), current_time);
+  add_flows(1, 7);
+  send_report(1, 0);
+
+  current_time += 1h;
+  EXPECT_THAT(describe_usage(0), ElementsAre("0 g0=4106", "0 g1=7 incomplete"));
+  EXPECT_EQ(replicas[0]->get_dropped_period_count(), 3);
+}
+
+TEST_F(UsageReplicaTest, CountsInvalidAndExpiredPeriodsOnce) {
+  hosts[1].name = "host-9";
+  send_report(1, 0);
+  EXPECT_EQ(replicas[0]->get_dropped_period_count(), 0);
+  hosts[1].ledger.close_period();
+  send_report(1, 0);
+  send_report(1, 0);
+  EXPECT_EQ(replicas[0]->get_dropped_period_count(), 1);
+
+  add_flows(0, 5);
+  hosts[0].ledger.close_period();
+  send_report(0, 0);
+  current_time += (kUsageRetentionHours + 1) * 1h;
+  synchronize_replicas(/*host_count=*/0);
+  send_report(0, 0);
+  EXPECT_EQ(replicas[0]->get_dropped_period_count(), 2);
+  EXPECT_THAT(hosts[0].ledger.get_state().periods(), IsEmpty());
   EXPECT_THAT(describe_usage(0), IsEmpty());
 }
 

@@ -156,6 +156,9 @@ void UsageApi::collect_metrics(MetricsWriter& writer) const {
   const usage::UsageService::Metrics metrics = service_.get_metrics();
   writer.add_counter("blocknat_usage_store_failures_total",
                      "Failures of the database of usage records.", metrics.failure_count);
+  writer.add_counter("blocknat_usage_dropped_periods_total",
+                     "Hosts' usage periods that were invalid, expired or above the limit.",
+                     metrics.dropped_period_count);
   if (!metrics.lifetime_totals) {
     return;  // A value that is too low would look like a reset of the counter.
   }
