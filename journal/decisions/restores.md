@@ -71,3 +71,6 @@ the members as known at the request (N100), no quorum of borders, and no timeout
 A border, a long hold or a timeout above 10 minutes that was added while over a third of the borders heard nothing is known only to the controllers.
 If they all lose it, the restore misses it. Publishing such a change only once the borders have it would close that, but would stop every
 grant while those borders are down. A leader or border of 0.2.0 ignores the new fields: the former behaves as before, and the latter counts as empty.
+
+**A false alarm of the simulation.** One seed reported `early_grant` after a restore. The simulated operator was still polling for an earlier forced cold start, and
+confirmed as down two borders that then returned with their disks. It now stops polling when a restore begins, and that seed passes on the commit where it failed.

@@ -24,6 +24,9 @@ bool is_verifying(ControllerNode* leader) {
 }
 
 void poll_verification(World& world, bool was_verifying, int remaining_count) {
+  if (!world.may_confirm_unlisted_borders) {
+    return;
+  }
   ControllerNode* leader = find_leader(world);
   if (was_verifying && is_verifying(leader) && world.region.is_applied()) {
     world.count_event("unlisted borders confirmed down");
@@ -122,11 +125,13 @@ void restart_with_lost_disks(World& world, const Nodes& controllers, const Nodes
 }  // namespace
 
 void confirm_unlisted_borders(World& world) {
+  world.may_confirm_unlisted_borders = true;
   poll_verification(world, /*was_verifying=*/false, /*remaining_count=*/20);
 }
 
 void restore_backup(World& world) {
   require_witnesses(world);
+  world.may_confirm_unlisted_borders = false;
   for (const Node& host : world.hosts) {
     world.workload.exempt_host(host, Duration::max());
   }

@@ -65,6 +65,8 @@ struct World {
       random.draw_bool(0.9) ? random.draw_duration(1500ms, 3s) : kPermitDuration;
   /// Streams keep blocks from being released, so only some runs have them.
   bool has_streams = random.draw_bool(0.3);
+  /// False while a restore has stopped borders that will return with their disks.
+  bool may_confirm_unlisted_borders = false;
   Scheduler scheduler;
   Network network{random};
   std::array<Duration, Network::kMaxNodeCount> wall_clock_offsets{};
