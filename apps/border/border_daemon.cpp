@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "apps/border/border_clock.h"
-#include "apps/border/monitoring.h"
 #include "base/default_ports.h"
 #include "border/replication/state_file.h"
+#include "border_runtime/border_clock.h"
+#include "border_runtime/monitoring.h"
 #include "io/entropy.h"
 #include "io/file.h"
 #include "state/resources/underlay.h"

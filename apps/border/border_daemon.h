@@ -3,14 +3,14 @@
 #include <memory>
 #include <vector>
 
-#include "apps/border/bird_monitor.h"
-#include "apps/border/drop_reporter.h"
-#include "apps/border/gossip_transport.h"
 #include "apps/border/options.h"
-#include "apps/border/path_prober.h"
-#include "apps/border/state_writer.h"
-#include "apps/border/worker.h"
 #include "border/border_core.h"
+#include "border_runtime/bird_monitor.h"
+#include "border_runtime/drop_reporter.h"
+#include "border_runtime/gossip_transport.h"
+#include "border_runtime/path_prober.h"
+#include "border_runtime/state_writer.h"
+#include "border_runtime/worker.h"
 #include "io/http/http.h"
 
 namespace blocknat::border {

@@ -1,34 +1,8 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "base/address.h"
-#include "base/time.h"
-#include "fastpath/border/border_fast_path.h"
-#include "fastpath/mode.h"
-#include "io/daemon/daemon.h"
+#include "border_runtime/options.h"
 
 namespace blocknat::border {
-
-struct BorderOptions {
-  DaemonOptions daemon;
-  Endpoint underlay;
-  std::vector<Endpoint> controllers;
-  /// Exactly one of `routers` and `tun_name` is set.
-  std::vector<Endpoint> routers;
-  std::string tun_name;
-  /// Empty if the border has no BIRD.
-  std::string bird_socket;
-  fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
-  std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
-  std::filesystem::path pin_directory;
-  bool uses_xdp = fastpath::BorderFastPathOptions().uses_xdp;
-  bool sends_router_probes = true;
-  std::size_t worker_count = 1;
-  /// Minimum time between a worker's batches on the stand-in link, unless it has a backlog.
-  Duration batch_interval = 1100us;
-};
 
 /// Adds the options of blocknat-border to `app`, which stores their values in `options`.
 void add_border_options(CLI::App& app, BorderOptions& options);

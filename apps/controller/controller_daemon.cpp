@@ -67,7 +67,7 @@ Status ControllerDaemon::start_core(EventLoop& loop, const std::string& name,
   store_options.relays_peer_traffic = !options.daemon.link_faults_path.empty();
   BLOCKNAT_ASSIGN_OR_RETURN(service, store::StoreService::create(
                                          loop, std::move(store_options), *this,
-                                         [this] { return core_->get_border_witnesses(); },
+                                         [this] { return core_->get_recovery_reports(); },
                                          controller::verify_hash_chain));
   store_ = std::move(service);
   ControllerOptions core_options{

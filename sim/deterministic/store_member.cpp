@@ -199,7 +199,7 @@ void StoreMember::poll_member() {
   if (is_voting()) {
     recovery_.handle_member_health(group_->has_quorum(node_), node_.get_time());
   }
-  recovery_.handle_border_witnesses(node_.get_core().get_border_witnesses(), node_.get_time());
+  recovery_.handle_recovery_reports(node_.get_core().get_recovery_reports(), node_.get_time());
   publish_status();
 }
 

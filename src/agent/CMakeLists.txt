@@ -1,1 +1,2 @@
-blocknat_add_library(agent DEPENDS blocknat_nat blocknat_protocol blocknat_state)
+blocknat_add_library(agent SUBDIRECTORIES control interface overload paths
+                     DEPENDS blocknat_nat blocknat_protocol blocknat_state)

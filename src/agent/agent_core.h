@@ -7,10 +7,10 @@
 #include <span>
 #include <vector>
 
-#include "agent/flood_limiter.h"
 #include "agent/host_agent.h"
-#include "agent/load_shedder.h"
-#include "agent/repeat_schedule.h"
+#include "agent/overload/flood_limiter.h"
+#include "agent/overload/load_shedder.h"
+#include "agent/paths/repeat_schedule.h"
 
 namespace blocknat::agent {
 

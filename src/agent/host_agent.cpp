@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/queries.h"
+#include "agent/control/queries.h"
 
 namespace blocknat::agent {
 namespace {

@@ -3,10 +3,10 @@
 #include <optional>
 #include <set>
 
-#include "agent/address_monitor.h"
-#include "agent/border_monitor.h"
-#include "agent/flood_limiter.h"
-#include "agent/lease_reconciler.h"
+#include "agent/control/lease_reconciler.h"
+#include "agent/overload/flood_limiter.h"
+#include "agent/paths/address_monitor.h"
+#include "agent/paths/border_monitor.h"
 
 namespace blocknat::agent {
 

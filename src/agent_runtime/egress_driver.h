@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "agent/direct_egress.h"
+#include "agent/paths/direct_egress.h"
 #include "fastpath/agent/fabric_routes.h"
 
 namespace blocknat::agent {

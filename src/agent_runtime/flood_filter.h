@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/flood_limiter.h"
+#include "agent/overload/flood_limiter.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/event_loop.h"
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "agent/control/usage_ledger.h"
 #include "agent/host_agent.h"
-#include "agent/usage_ledger.h"
 #include "agent_runtime/agent_memory.h"
 #include "agent_runtime/host_file.h"
 

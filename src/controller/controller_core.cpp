@@ -151,8 +151,8 @@ void ControllerCore::advance_watermark() {
       log_.get_revealed_revision() != log_.get_committed_revision()) {
     const bool may_reduce_durability =
         is_leader() && leader_->find_revoker()->get_witnesses().may_reduce_durability();
-    log_.reveal_entries(compute_watermark(log_, to_revision(store_status_.local_head), peers_,
-                                          borders_, may_reduce_durability, current_time_));
+    log_.publish_entries(compute_watermark(log_, to_revision(store_status_.local_head), peers_,
+                                           borders_, may_reduce_durability, current_time_));
   }
   is_ready_ = log_.get_revealed_revision().epoch == loader_.get_epoch() &&
               !log_.get_revealed_revision().is_before(loader_.get_loaded_revision());

@@ -71,7 +71,7 @@ class ControllerCore : public ControlPlane {
   const LogReplica& get_log() const { return log_; }
   ControllerStatistics get_statistics() const;
   /// Returns the evidence of the connected borders for a cold start of the store (S3).
-  std::vector<store::BorderWitness> get_border_witnesses() const;
+  std::vector<store::BorderRecoveryReport> get_recovery_reports() const;
 
   const ClusterState& get_state() const override { return log_.get_revealed_state(); }
   ClusterStatus get_cluster_status() const override;

@@ -95,29 +95,30 @@ std::vector<BorderStatus> ControllerCore::get_border_statuses() const {
   return statuses;
 }
 
-std::vector<store::BorderWitness> ControllerCore::get_border_witnesses() const {
-  std::vector<store::BorderWitness> witnesses;
+std::vector<store::BorderRecoveryReport> ControllerCore::get_recovery_reports() const {
+  std::vector<store::BorderRecoveryReport> recovery_reports;
   for (const BorderStatus& border : get_border_statuses()) {
     if (border.is_connected) {
       const proto::BorderReport& report = borders_.find_record(border.name)->report;
-      witnesses.push_back({.name = border.name,
-                           .promised_epoch = border.promised_epoch,
-                           .applied_revision = to_log_head(border.applied_revision),
-                           .is_caught_up = border.is_caught_up && !report.unconfirmed(),
-                           .agent_revision = to_log_head(from_proto(report.agent_revision())),
-                           .boot_id = report.boot_id(),
-                           .round_token = report.round_token(),
-                           .attested_round_token = report.attested_round_token(),
-                           .has_full_state = report.has_full_state()});
+      recovery_reports.push_back(
+          {.name = border.name,
+           .promised_epoch = border.promised_epoch,
+           .applied_revision = to_log_head(border.applied_revision),
+           .is_caught_up = border.is_caught_up && !report.unconfirmed(),
+           .agent_revision = to_log_head(from_proto(report.agent_revision())),
+           .boot_id = report.boot_id(),
+           .round_token = report.round_token(),
+           .attested_round_token = report.attested_round_token(),
+           .has_full_state = report.has_full_state()});
       if (report.boot_id() == store_status_.snapshot_boot_id) {
-        witnesses.back().snapshot = border_snapshot_;
+        recovery_reports.back().snapshot = border_snapshot_;
       }
       if (store_status_.requested_entries_after) {
-        witnesses.back().entries = decode_border_entries(report);
+        recovery_reports.back().entries = decode_border_entries(report);
       }
     }
   }
-  return witnesses;
+  return recovery_reports;
 }
 
 PoolStatus ControllerCore::get_pool_status(GatewayId gateway_id) {

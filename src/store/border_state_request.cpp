@@ -16,9 +16,9 @@ bool is_before(const LogHead& first, const LogHead& second) {
 }  // namespace
 
 Result<std::shared_ptr<const RestoredLog>> BorderStateRequest::poll_state(
-    std::span<const BorderWitness> witnesses, MonotonicTime current_time) {
+    std::span<const BorderRecoveryReport> recovery_reports, MonotonicTime current_time) {
   // The selection never moves to an older state, also not while its border is silent.
-  for (const BorderWitness& border : witnesses) {
+  for (const BorderRecoveryReport& border : recovery_reports) {
     if (border.has_full_state && border.applied_revision.sequence != 0 &&
         is_before(revision_, border.applied_revision)) {
       boot_id_ = border.boot_id;
@@ -33,7 +33,7 @@ Result<std::shared_ptr<const RestoredLog>> BorderStateRequest::poll_state(
         "no reachable controller has a log, and no reachable border has the whole state; start "
         "one that has, or restore a backup");
   }
-  for (const BorderWitness& border : witnesses) {
+  for (const BorderRecoveryReport& border : recovery_reports) {
     if (border.snapshot && !is_before(border.snapshot->contents.head, revision_)) {
       return border.snapshot;
     }

@@ -12,9 +12,9 @@ class BorderStateRequest {
  public:
   explicit BorderStateRequest(MonotonicTime start_time) : start_time_(start_time) {}
 
-  /// `witnesses` are the reachable borders. Returns the state, or null while it is awaited.
-  Result<std::shared_ptr<const RestoredLog>> poll_state(std::span<const BorderWitness> witnesses,
-                                                        MonotonicTime current_time);
+  /// `recovery_reports` are the reachable borders. Returns the state, or null while it is awaited.
+  Result<std::shared_ptr<const RestoredLog>> poll_state(
+      std::span<const BorderRecoveryReport> recovery_reports, MonotonicTime current_time);
   /// Adds the request for the selected border's snapshot to `status`.
   void add_snapshot_request(StoreStatus& status) const;
 

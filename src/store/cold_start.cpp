@@ -52,18 +52,20 @@ struct Promises {
 /// Fails if a reachable node shows a revision that the seed lacks.
 Result<Promises> collect_promises(const SeedContents& contents, const ColdStartEvidence& evidence) {
   Promises promises{.controllers = {evidence.peer_promises.begin(), evidence.peer_promises.end()}};
-  for (const BorderWitness& witness : evidence.witnesses) {
-    BLOCKNAT_RETURN_IF_ERROR(check_revision("border " + witness.name, witness.applied_revision,
-                                            UINT64_MAX, contents.head, evidence.source_epoch));
+  for (const BorderRecoveryReport& recovery_report : evidence.recovery_reports) {
+    BLOCKNAT_RETURN_IF_ERROR(check_revision("border " + recovery_report.name,
+                                            recovery_report.applied_revision, UINT64_MAX,
+                                            contents.head, evidence.source_epoch));
     BLOCKNAT_RETURN_IF_ERROR(check_revision(
-        "an agent that probes border " + witness.name, witness.agent_revision,
-        witness.agent_revision.hash != 0 ? UINT32_MAX : 0, contents.head, evidence.source_epoch));
-    if (std::ranges::count(contents.border_names, witness.name) == 0) {
+        "an agent that probes border " + recovery_report.name, recovery_report.agent_revision,
+        recovery_report.agent_revision.hash != 0 ? UINT32_MAX : 0, contents.head,
+        evidence.source_epoch));
+    if (std::ranges::count(contents.border_names, recovery_report.name) == 0) {
       continue;
     }
     ++promises.border_report_count;
-    if (witness.is_caught_up && witness.promised_epoch == evidence.new_epoch) {
-      promises.borders.push_back({witness.boot_id, witness.round_token});
+    if (recovery_report.is_caught_up && recovery_report.promised_epoch == evidence.new_epoch) {
+      promises.borders.push_back({recovery_report.boot_id, recovery_report.round_token});
     }
   }
   return promises;
@@ -136,9 +138,10 @@ Status ColdStartRounds::advance_rounds(const SeedContents& contents,
     is_attested_ = false;
     round_token_ = random() | 1;
   }
-  is_attested_ |= std::ranges::any_of(evidence.witnesses, [this](const BorderWitness& border) {
-    return border.is_caught_up && border.attested_round_token == round_token_;
-  });
+  is_attested_ |=
+      std::ranges::any_of(evidence.recovery_reports, [this](const BorderRecoveryReport& border) {
+        return border.is_caught_up && border.attested_round_token == round_token_;
+      });
   BLOCKNAT_RETURN_IF_ERROR(
       check_quorum(promises, contents.border_names.size(), is_attested_, evidence));
   // An answer is remembered, because a stale leader's token may replace this one at a border.

@@ -63,7 +63,7 @@ struct BorderEntry {
 };
 
 /// What a cold start needs from one report of one border.
-struct BorderWitness {
+struct BorderRecoveryReport {
   std::string name;
   /// The highest epoch that the border has durably promised.
   std::uint64_t promised_epoch = 0;
@@ -113,7 +113,7 @@ struct ColdStartEvidence {
   std::size_t controller_count = 0;
   /// The other controllers that promised `new_epoch` with a log no fresher than the seed's.
   std::span<const EpochPromise> peer_promises;
-  std::span<const BorderWitness> witnesses;
+  std::span<const BorderRecoveryReport> recovery_reports;
   /// Time since `new_epoch` was proposed.
   Duration elapsed{};
 };

@@ -83,9 +83,9 @@ void RecoveryCore::handle_peer_disconnected(const std::string& peer_name,
   reconcile(current_time);
 }
 
-void RecoveryCore::handle_border_witnesses(std::vector<BorderWitness> witnesses,
+void RecoveryCore::handle_recovery_reports(std::vector<BorderRecoveryReport> recovery_reports,
                                            MonotonicTime current_time) {
-  border_witnesses_ = std::move(witnesses);
+  recovery_reports_ = std::move(recovery_reports);
   reconcile(current_time);
 }
 
@@ -252,8 +252,8 @@ void RecoveryCore::follow_newest_promise(MonotonicTime current_time) {
   for (const auto& [name, peer] : peers_.get_reachable_peers()) {
     newest_epoch = std::max(newest_epoch, peer.status.promised_epoch());
   }
-  for (const BorderWitness& witness : border_witnesses_) {
-    newest_epoch = std::max(newest_epoch, witness.promised_epoch);
+  for (const BorderRecoveryReport& recovery_report : recovery_reports_) {
+    newest_epoch = std::max(newest_epoch, recovery_report.promised_epoch);
   }
   if (newest_epoch > config_.promised_epoch) {
     // A promise can arrive before the `seed_log_position` of the seed that asked for it.
@@ -384,7 +384,7 @@ void RecoveryCore::reconcile_seeding(MonotonicTime current_time) {
                               .source_epoch = log_position_->epoch,
                               .controller_count = config_.controller_names.size(),
                               .peer_promises = peer_promises,
-                              .witnesses = border_witnesses_,
+                              .recovery_reports = recovery_reports_,
                               .elapsed = wait_timer_.get_elapsed_time(current_time)},
                              random_);
   if (!round_status && !is_forced_) {
@@ -407,7 +407,7 @@ bool RecoveryCore::recover_border_entries(MonotonicTime current_time) {
   const bool may_replace_seed = is_forced_ || log_position_->epoch != kBootstrapEpoch;
   snapshot_boot_id_ = 0;
   LogHead snapshot_head;
-  for (const BorderWitness& border : border_witnesses_) {
+  for (const BorderRecoveryReport& border : recovery_reports_) {
     const LogHead& revision = border.applied_revision;
     if (!(reaches_all || is_forced_) || !is_ahead(revision)) {
       continue;

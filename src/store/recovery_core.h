@@ -62,7 +62,8 @@ class RecoveryCore {
   /// Forgets a peer whose process has ended, without waiting for its timeout.
   void handle_peer_disconnected(const std::string& peer_name, MonotonicTime current_time);
   /// Replaces the reports of the borders that are reachable now.
-  void handle_border_witnesses(std::vector<BorderWitness> witnesses, MonotonicTime current_time);
+  void handle_recovery_reports(std::vector<BorderRecoveryReport> recovery_reports,
+                               MonotonicTime current_time);
   /// `position` is empty for an empty or unreadable disk.
   void handle_member_stopped(std::optional<LogPosition> position, MonotonicTime current_time);
   void handle_seed_ready(SeedContents contents, MonotonicTime current_time);
@@ -172,7 +173,7 @@ class RecoveryCore {
   std::size_t superseded_seed_count_ = 0;
   MonotonicTime next_proposal_time_;
 
-  std::vector<BorderWitness> border_witnesses_;
+  std::vector<BorderRecoveryReport> recovery_reports_;
 
   /// Times the condition that ends the current phase.
   ConditionTimer wait_timer_;

@@ -1,4 +1,4 @@
-#include "agent/address_monitor.h"
+#include "agent/paths/address_monitor.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

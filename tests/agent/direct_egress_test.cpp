@@ -1,4 +1,4 @@
-#include "agent/direct_egress.h"
+#include "agent/paths/direct_egress.h"
 
 #include <gtest/gtest.h>
 

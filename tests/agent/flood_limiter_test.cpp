@@ -1,4 +1,4 @@
-#include "agent/flood_limiter.h"
+#include "agent/overload/flood_limiter.h"
 
 #include <gtest/gtest.h>
 

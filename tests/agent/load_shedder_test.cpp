@@ -1,4 +1,4 @@
-#include "agent/load_shedder.h"
+#include "agent/overload/load_shedder.h"
 
 #include <gtest/gtest.h>
 

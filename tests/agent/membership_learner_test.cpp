@@ -1,4 +1,4 @@
-#include "agent/membership_learner.h"
+#include "agent/paths/membership_learner.h"
 
 #include <gtest/gtest.h>
 

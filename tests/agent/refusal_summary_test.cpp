@@ -1,4 +1,4 @@
-#include "agent/refusal_summary.h"
+#include "agent/control/refusal_summary.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "agent/refusal_times.h"
+#include "agent/control/refusal_times.h"
 
 #include <gtest/gtest.h>
 
-#include "agent/usage_reporter.h"
+#include "agent/control/usage_reporter.h"
 #include "packet/build.h"
 #include "tests/agent/agent_harness.h"
 

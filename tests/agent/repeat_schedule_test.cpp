@@ -1,4 +1,4 @@
-#include "agent/repeat_schedule.h"
+#include "agent/paths/repeat_schedule.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "agent/report_scheduler.h"
+#include "agent/control/report_scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/environment.h"
+#include "agent/interface/environment.h"
 
 namespace blocknat::agent {
 

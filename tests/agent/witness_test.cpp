@@ -1,4 +1,4 @@
-#include "agent/witness.h"
+#include "agent/control/witness.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "apps/border/stall_guard.h"
+#include "border_runtime/stall_guard.h"
 
 #include <gtest/gtest.h>
 

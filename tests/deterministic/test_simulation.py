@@ -29,19 +29,19 @@ MUTATIONS = {
     "permit_wait": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r" \+ get_permit_wait\(options_\.permit_duration\)", "")]),
     "witness_round": ("unfenced_border", [
-        ("src/agent/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
+        ("src/agent/control/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
     "witness_contact": ("unfenced_border", [
         ("src/border/replication/witness_tracker.cpp", r"!requires_contact \|\|", "true ||")]),
     "cold_start_attestation": ("lost_commit|history_loss_alert", [
         ("src/store/cold_start.cpp", r"\(is_attested && ", "(")]),
     "reuse_delay": ("misdelivered|early_reuse", [
-        ("src/agent/vm_reconciler.cpp", r"gateway\.reuse_delay_ms\(\)", "0"), REMOVE_GRANT_CHECK]),
+        ("src/agent/control/vm_reconciler.cpp", r"gateway\.reuse_delay_ms\(\)", "0"), REMOVE_GRANT_CHECK]),
     "quarantine": ("early_grant", [
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
         ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if ("), REMOVE_LONG_HOLDS]),
     "long_hold": ("lost_long_hold|stream_reused", [
-        ("src/agent/lease_reconciler.cpp", r"long_holds_\.import_lease\(.*\);", "")]),
+        ("src/agent/control/lease_reconciler.cpp", r"long_holds_\.import_lease\(.*\);", "")]),
     "request_digest": ("misdelivered", [
         ("src/agent/nat/verified_flows.cpp", r"other\.digest == digest && ", ""), REMOVE_LONG_HOLDS]),
     "egress_permit_wait": ("fenced_packet", [
@@ -72,7 +72,7 @@ MUTATIONS = {
 # Another safeguard masks each of these in the simulation. Name: (GoogleTest program, test, edit as above).
 MASKED_MUTATIONS = {
     "released_lease": ("agent_test", "RestartTest.SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased",
-                       ("src/agent/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")),
+                       ("src/agent/control/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")),
     "egress_permit_revision": ("border_test", "EgressPermitTest.RequiresTheRevisionOfTheHostsLastRevocation",
                                MUTATIONS["egress_permit_revision"][1][0]),
 }

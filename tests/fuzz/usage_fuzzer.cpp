@@ -1,6 +1,6 @@
 // Arbitrary usage messages are safe for an agent and a controller, and store only valid names.
 
-#include "agent/usage_ledger.h"
+#include "agent/control/usage_ledger.h"
 #include "base/check.h"
 #include "state/resources/validation.h"
 #include "usage/usage_store.h"

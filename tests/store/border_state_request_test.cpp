@@ -8,23 +8,24 @@ namespace {
 constexpr MonotonicTime kStartTime{1h};
 
 /// The border's boot ID is its `sequence`.
-BorderWitness build_witness(std::uint64_t sequence) {
-  BorderWitness witness;
-  witness.applied_revision = {.epoch = 7, .sequence = sequence};
-  witness.boot_id = sequence;
-  witness.has_full_state = true;
-  witness.snapshot =
-      std::make_shared<RestoredLog>(SeedContents{.head = witness.applied_revision}, "");
-  return witness;
+BorderRecoveryReport build_recovery_report(std::uint64_t sequence) {
+  BorderRecoveryReport recovery_report;
+  recovery_report.applied_revision = {.epoch = 7, .sequence = sequence};
+  recovery_report.boot_id = sequence;
+  recovery_report.has_full_state = true;
+  recovery_report.snapshot =
+      std::make_shared<RestoredLog>(SeedContents{.head = recovery_report.applied_revision}, "");
+  return recovery_report;
 }
 
 TEST(BorderStateRequestTest, WaitsForANewerBorderToConnect) {
   BorderStateRequest request(kStartTime);
-  std::vector witnesses{build_witness(5)};
-  EXPECT_EQ(request.poll_state(witnesses, kStartTime + 1s).value(), nullptr);
-  witnesses.push_back(build_witness(9));
+  std::vector recovery_reports{build_recovery_report(5)};
+  EXPECT_EQ(request.poll_state(recovery_reports, kStartTime + 1s).value(), nullptr);
+  recovery_reports.push_back(build_recovery_report(9));
 
-  EXPECT_EQ(request.poll_state(witnesses, kStartTime + 3s).value(), witnesses[1].snapshot);
+  EXPECT_EQ(request.poll_state(recovery_reports, kStartTime + 3s).value(),
+            recovery_reports[1].snapshot);
   StoreStatus status;
   request.add_snapshot_request(status);
   EXPECT_EQ(status.snapshot_boot_id, 9);
@@ -32,18 +33,18 @@ TEST(BorderStateRequestTest, WaitsForANewerBorderToConnect) {
 
 TEST(BorderStateRequestTest, FailsInsteadOfUsingAnOlderState) {
   BorderStateRequest request(kStartTime);
-  std::vector witnesses{build_witness(5), build_witness(9)};
-  ASSERT_TRUE(request.poll_state(witnesses, kStartTime));
-  witnesses.pop_back();
+  std::vector recovery_reports{build_recovery_report(5), build_recovery_report(9)};
+  ASSERT_TRUE(request.poll_state(recovery_reports, kStartTime));
+  recovery_reports.pop_back();
 
-  EXPECT_EQ(request.poll_state(witnesses, kStartTime + 5s).value(), nullptr);
-  EXPECT_FALSE(request.poll_state(witnesses, kStartTime + 30s));
+  EXPECT_EQ(request.poll_state(recovery_reports, kStartTime + 5s).value(), nullptr);
+  EXPECT_FALSE(request.poll_state(recovery_reports, kStartTime + 30s));
 }
 
 TEST(BorderStateRequestTest, FailsSoonWithoutACompleteState) {
-  std::vector witnesses{build_witness(0), build_witness(9)};
-  witnesses[1].has_full_state = false;
-  EXPECT_FALSE(BorderStateRequest(kStartTime).poll_state(witnesses, kStartTime + 3s));
+  std::vector recovery_reports{build_recovery_report(0), build_recovery_report(9)};
+  recovery_reports[1].has_full_state = false;
+  EXPECT_FALSE(BorderStateRequest(kStartTime).poll_state(recovery_reports, kStartTime + 3s));
 }
 
 }  // namespace

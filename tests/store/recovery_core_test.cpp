@@ -56,7 +56,7 @@ class RecoveryCoreTest : public testing::Test, RecoveryActions {
     ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
   }
 
-  std::vector<BorderWitness> build_promising_borders() const {
+  std::vector<BorderRecoveryReport> build_promising_borders() const {
     const std::uint64_t epoch = core.get_promised_epoch();
     const std::uint64_t token = core.get_store_status({}, false).round_token;
     return {{"x", epoch, kHead, true, kHead, 1, token},
@@ -65,11 +65,11 @@ class RecoveryCoreTest : public testing::Test, RecoveryActions {
   }
 
   /// Answers both rounds for "b" and the borders. `change_last_border` edits the reports of "z".
-  void answer_rounds(const std::function<void(BorderWitness&)>& change_last_border) {
+  void answer_rounds(const std::function<void(BorderRecoveryReport&)>& change_last_border) {
     for (int round = 0; round < 2; ++round) {
-      std::vector<BorderWitness> borders = build_promising_borders();
+      std::vector<BorderRecoveryReport> borders = build_promising_borders();
       change_last_border(borders.back());
-      core.handle_border_witnesses(borders, time);
+      core.handle_recovery_reports(borders, time);
       report_log("b", kOwnIndex);
     }
   }
@@ -125,7 +125,7 @@ TEST_F(RecoveryCoreTest, DoesNotJoinAnEpochBelowItsPromise) {
 TEST_F(RecoveryCoreTest, StopsVotingWhenABorderHasPromisedALaterEpoch) {
   core.handle_peer_status("b", build_voting_status(true), time);
   core.handle_member_promoted(time);
-  core.handle_border_witnesses({{.name = "x", .promised_epoch = kEpoch + 1}}, time);
+  core.handle_recovery_reports({{.name = "x", .promised_epoch = kEpoch + 1}}, time);
   EXPECT_EQ(core.get_phase(), RecoveryStatus::STOPPING);
   EXPECT_FALSE(sent_status.has_log_position());
 }
@@ -186,10 +186,10 @@ TEST_F(RecoveryCoreTest, UsesANewerEpochWithoutJoiningItWhileItsDiskIsReadOnly) 
 TEST_F(RecoveryCoreTest, MajorityOfTheBordersNeedsTheWitnessesInTheSecondRound) {
   seed_with_bare_majority();
   const auto report_two_borders = [this](std::uint64_t attested_round_token) {
-    std::vector<BorderWitness> borders = build_promising_borders();
+    std::vector<BorderRecoveryReport> borders = build_promising_borders();
     borders.back().is_caught_up = false;
     borders.front().attested_round_token = attested_round_token;
-    core.handle_border_witnesses(borders, time);
+    core.handle_recovery_reports(borders, time);
     report_log("b", kOwnIndex);
   };
   report_two_borders(0);
@@ -203,20 +203,20 @@ TEST_F(RecoveryCoreTest, MajorityOfTheBordersNeedsTheWitnessesInTheSecondRound) 
 TEST_F(RecoveryCoreTest, BareMajorityNeedsPromisesFromMoreThanTwoThirdsOfTheBorders) {
   seed_with_bare_majority();
   report_log("c", std::nullopt);
-  answer_rounds([](BorderWitness& border) { border.promised_epoch = kEpoch; });
-  answer_rounds([](BorderWitness& border) { border.is_caught_up = false; });
-  answer_rounds([](BorderWitness& border) { border.name = "undeclared"; });
+  answer_rounds([](BorderRecoveryReport& border) { border.promised_epoch = kEpoch; });
+  answer_rounds([](BorderRecoveryReport& border) { border.is_caught_up = false; });
+  answer_rounds([](BorderRecoveryReport& border) { border.name = "undeclared"; });
   ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
-  answer_rounds([](BorderWitness&) {});
+  answer_rounds([](BorderRecoveryReport&) {});
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
   EXPECT_FALSE(core.is_established());
 }
 
 TEST_F(RecoveryCoreTest, WaitsWhileABorderOrAnAgentIsAheadOfTheSeed) {
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness& border) { ++border.applied_revision.sequence; });
+  answer_rounds([](BorderRecoveryReport& border) { ++border.applied_revision.sequence; });
   EXPECT_THAT(get_wait_reason(), HasSubstr("start: border z has revision 5000000.41"));
-  answer_rounds([](BorderWitness& border) { ++border.agent_revision.sequence; });
+  answer_rounds([](BorderRecoveryReport& border) { ++border.agent_revision.sequence; });
   EXPECT_THAT(get_wait_reason(),
               HasSubstr("an agent that probes border z has revision 5000000.41"));
   EXPECT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
@@ -224,30 +224,30 @@ TEST_F(RecoveryCoreTest, WaitsWhileABorderOrAnAgentIsAheadOfTheSeed) {
 
 TEST_F(RecoveryCoreTest, WaitsIfABorderHasAnotherEntryAtTheHeadOfTheSeed) {
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness& border) { ++border.applied_revision.hash; });
+  answer_rounds([](BorderRecoveryReport& border) { ++border.applied_revision.hash; });
   EXPECT_THAT(get_wait_reason(), HasSubstr("border z has another entry at revision 5000000.40"));
   EXPECT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
 }
 
 TEST_F(RecoveryCoreTest, WaitsIfAnAgentHasAnotherEntryAtTheHeadOfTheSeed) {
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness& border) { border.agent_revision.hash = 7; });
+  answer_rounds([](BorderRecoveryReport& border) { border.agent_revision.hash = 7; });
   EXPECT_THAT(get_wait_reason(), HasSubstr("an agent that probes border z has another entry"));
   ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
-  answer_rounds([](BorderWitness& border) { border.agent_revision.hash &= UINT32_MAX; });
+  answer_rounds([](BorderRecoveryReport& border) { border.agent_revision.hash &= UINT32_MAX; });
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
 }
 
 TEST_F(RecoveryCoreTest, ComparesOnlyThePositionOfAnAgent) {
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness& border) { border.agent_revision.hash = 0; });
+  answer_rounds([](BorderRecoveryReport& border) { border.agent_revision.hash = 0; });
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
 }
 
 TEST_F(RecoveryCoreTest, RecoversTheEntriesOfABorderOnceNoControllerIsAbsent) {
   constexpr LogHead kBorderHead{.epoch = kEpoch, .sequence = 42, .hash = 2};
   std::uint64_t first_previous_hash = kHead.hash + 1;
-  const auto add_entries = [&](BorderWitness& border) {
+  const auto add_entries = [&](BorderRecoveryReport& border) {
     border.applied_revision = kBorderHead;
     border.entries = {{first_previous_hash, {kEpoch, 41, 1}, "first", {{"y", "z"}}},
                       {1, kBorderHead, "second"}};
@@ -275,7 +275,7 @@ TEST_F(RecoveryCoreTest, RecoversTheEntriesOfABorderOnceNoControllerIsAbsent) {
 TEST_F(RecoveryCoreTest, RecoversTheSnapshotOfABorderThatHasReplacedTheHeadOfTheSeed) {
   constexpr LogHead kBorderHead{.epoch = kEpoch, .sequence = kHead.sequence, .hash = 2};
   std::shared_ptr<const RestoredLog> snapshot;
-  const auto add_snapshot = [&](BorderWitness& border) {
+  const auto add_snapshot = [&](BorderRecoveryReport& border) {
     border.applied_revision = kBorderHead;
     border.has_full_state = true;
     border.snapshot = snapshot;
@@ -297,9 +297,9 @@ TEST_F(RecoveryCoreTest, RecoversTheSnapshotOfABorderThatHasReplacedTheHeadOfThe
 
   core.handle_seed_ready(snapshot->contents, time);
   for (int round = 0; round < 2; ++round) {
-    BorderWitness border = build_promising_borders().back();
+    BorderRecoveryReport border = build_promising_borders().back();
     border.applied_revision = border.agent_revision = kBorderHead;
-    core.handle_border_witnesses({border}, time);
+    core.handle_recovery_reports({border}, time);
     report_log("b", kOwnIndex);
   }
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
@@ -307,11 +307,11 @@ TEST_F(RecoveryCoreTest, RecoversTheSnapshotOfABorderThatHasReplacedTheHeadOfThe
 
 TEST_F(RecoveryCoreTest, CountsOnlyProcessesThatPromiseInBothRounds) {
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness& border) { border.round_token = 0; });
+  answer_rounds([](BorderRecoveryReport& border) { border.round_token = 0; });
   std::uint64_t boot_id = 10;
-  answer_rounds([&](BorderWitness& border) { border.boot_id = ++boot_id; });
+  answer_rounds([&](BorderRecoveryReport& border) { border.boot_id = ++boot_id; });
   ASSERT_EQ(core.get_phase(), RecoveryStatus::SEEDING);
-  answer_rounds([&](BorderWitness& border) { border.boot_id = boot_id; });
+  answer_rounds([&](BorderRecoveryReport& border) { border.boot_id = boot_id; });
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
 }
 
@@ -334,7 +334,7 @@ TEST_F(RecoveryCoreTest, RelaysTheSeedThatCountsIt) {
 
 TEST_F(RecoveryCoreTest, DefersToASeedThatItCannotHear) {
   seed_with_bare_majority();
-  core.handle_border_witnesses({{.name = "x", .promised_epoch = core.get_promised_epoch() + 1}},
+  core.handle_recovery_reports({{.name = "x", .promised_epoch = core.get_promised_epoch() + 1}},
                                time);
   core.handle_member_stopped(LogPosition{kEpoch, 1, kOwnIndex}, time);
   ASSERT_EQ(core.get_phase(), RecoveryStatus::STOPPED);
@@ -371,7 +371,7 @@ TEST_F(RecoveryCoreTest, NeitherAwaitsNorCountsAFresherLogThatLacksAMajority) {
     report_log("b", kOwnIndex);
   }
   EXPECT_THAT(get_wait_reason(), HasSubstr("2 of 3 controllers and 0 of 3 borders"));
-  answer_rounds([](BorderWitness&) {});
+  answer_rounds([](BorderRecoveryReport&) {});
   EXPECT_EQ(core.get_phase(), RecoveryStatus::VOTING);
 }
 
@@ -442,7 +442,7 @@ TEST_F(RecoveryCoreTest, SeedThatNoMajorityCanJoinWithholdsItsLog) {
     core.handle_peer_status(name, status, time);
   };
   seed_with_bare_majority();
-  answer_rounds([](BorderWitness&) {});
+  answer_rounds([](BorderRecoveryReport&) {});
   for (const char* name : {"b", "c"}) {
     time += 10s;
     report_phase(name, RecoveryStatus::JOINING);

@@ -100,7 +100,7 @@ class CommandServer final : public LogStoreObserver {
     }
   }
 
-  std::vector<BorderWitness> get_borders() const { return borders_; }
+  std::vector<BorderRecoveryReport> get_borders() const { return borders_; }
 
  private:
   void set_partition(const json::array& addresses) const {
@@ -113,7 +113,7 @@ class CommandServer final : public LogStoreObserver {
 
   void handle_store_status(const StoreStatus& status) override {
     status_ = status;
-    for (BorderWitness& border : borders_) {
+    for (BorderRecoveryReport& border : borders_) {
       border.promised_epoch = std::max(border.promised_epoch, status.requested_epoch_promise);
       border.round_token = status.round_token;
     }
@@ -146,7 +146,7 @@ class CommandServer final : public LogStoreObserver {
   fs::path link_faults_path_;
   StoreStatus status_;
   LogHead pending_head_;
-  std::vector<BorderWitness> borders_;
+  std::vector<BorderRecoveryReport> borders_;
 };
 
 std::string get_controller_name(std::size_t index) {

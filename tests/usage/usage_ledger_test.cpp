@@ -1,4 +1,4 @@
-#include "agent/usage_ledger.h"
+#include "agent/control/usage_ledger.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

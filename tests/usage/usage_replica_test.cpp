@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "agent/usage_ledger.h"
+#include "agent/control/usage_ledger.h"
 #include "io/file.h"
 #include "tests/support/temporary_directory.h"
 

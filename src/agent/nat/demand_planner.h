@@ -22,7 +22,7 @@ class RecentCount {
 };
 
 /// What one VM uses and has.
-struct PortCensus {
+struct PortUsageSample {
   /// Toward the busiest destination: the tuples with a record, and those that cannot be reused.
   std::uint32_t tuple_count = 0;
   std::uint32_t busy_count = 0;
@@ -36,10 +36,10 @@ struct PortCensus {
   /// The ports of the VM's blocks that are held for another guest, or are outside its slices. They
   /// do not count toward `max_ports_per_vm`.
   std::uint32_t unavailable_count = 0;
-  /// Since the last census: VmState::demand_count, and the datagrams that were fragmented.
+  /// Since the last sample: VmState::demand_count, and the datagrams that were fragmented.
   std::uint32_t event_count = 0;
   std::uint32_t fragmented_count = 0;
-  /// Since the last census: the IP identifications taken for packets that a router may fragment.
+  /// Since the last sample: the IP identifications taken for packets that a router may fragment.
   std::uint32_t identification_count = 0;
   std::uint32_t dns_server_count = 0;
   /// First packets that wait for a port.
@@ -64,7 +64,7 @@ class DemandPlanner {
   void record_collision() { ++collision_count_; }
   void record_grant() { shortage_end_time_ = {}; }
   /// Sets every field of the result but the IDs.
-  VmDemand plan_demand(const PortCensus& census, const GatewayConfig& gateway,
+  VmDemand plan_demand(const PortUsageSample& sample, const GatewayConfig& gateway,
                        const PoolStatus& pool, MonotonicTime current_time);
 
   /// Returns after how many more events the plan should be made again.
@@ -79,8 +79,9 @@ class DemandPlanner {
  private:
   /// Raises `demand` by the blocks without a probation that UDP and ICMP lack. `port_count` and
   /// `urgent_port_count` are toward the busiest destination.
-  void add_ready_demand(VmDemand& demand, const PortCensus& census, const GatewayConfig& gateway,
-                        std::uint32_t port_count, std::uint32_t urgent_port_count) const;
+  void add_ready_demand(VmDemand& demand, const PortUsageSample& sample,
+                        const GatewayConfig& gateway, std::uint32_t port_count,
+                        std::uint32_t urgent_port_count) const;
   std::uint32_t apply_window(std::uint32_t block_count, bool is_prompt, MonotonicTime current_time);
 
   RecentCount burst_events_{50ms};

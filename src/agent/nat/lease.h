@@ -31,10 +31,10 @@ struct Lease {
   bool is_active() const { return config.state == LeaseState::Active; }
   bool is_in_probation() const { return probation_end_time.has_value(); }
   void restart_probation(const OutageClock& clock) {
-    probation_end_time = clock.get_listening_deadline(config.address, probation);
+    probation_end_time = clock.get_reachable_deadline(config.address, probation);
   }
   void extend_hold(const OutageClock& clock, Duration duration) {
-    hold_end_time = std::max(hold_end_time, clock.get_listening_deadline(config.address, duration));
+    hold_end_time = std::max(hold_end_time, clock.get_reachable_deadline(config.address, duration));
   }
   /// Adds the `duration` before `current_time` to `port_loss` and to the probation.
   void record_port_loss(Duration duration, MonotonicTime current_time);
@@ -45,7 +45,7 @@ struct Lease {
   Duration stream_reuse_delay{};
   /// How long the peers of a revoked holder must be silent, or 0.
   Duration probation{};
-  /// Both are in the listening time of the lease's address.
+  /// Both are in the reachable time of the lease's address.
   std::optional<MonotonicTime> probation_end_time;
   /// The lease is kept until then, for packets that no record accounts for.
   MonotonicTime hold_end_time = MonotonicTime::min();

@@ -160,7 +160,7 @@ void LeaseTable::publish_owners(const Lease& lease) {
   host_.store.set_lease_owners(lease.config.id, {indexes.data(), indexes.size()});
 }
 
-void LeaseTable::record_stray(LeaseId lease_id, const flow::Key& key) {
+void LeaseTable::record_unsolicited_packet(LeaseId lease_id, const flow::Key& key) {
   Lease& lease = get_lease(lease_id);
   host_.long_holds.renew_hold(key, lease.stream_reuse_delay, host_.current_time);
   host_.request_timeout(host_.long_holds.get_next_deadline());
@@ -192,10 +192,10 @@ void LeaseTable::end_probations(const Vm& vm) {
       continue;
     }
     Lease& lease = get_lease(LeaseId(lease_id));
-    if (lease.probation_end_time < clock.get_listening_time(lease.config.address)) {
+    if (lease.probation_end_time < clock.get_reachable_time(lease.config.address)) {
       lease.probation_end_time.reset();
     } else if (lease.probation_end_time >
-               clock.get_listening_deadline(lease.config.address, lease.probation)) {
+               clock.get_reachable_deadline(lease.config.address, lease.probation)) {
       // A loss that is reported late may have begun before the probation.
       lease.restart_probation(clock);
     }
@@ -224,7 +224,7 @@ std::optional<ProbationProgress> LeaseTable::find_probation_progress(LeaseId lea
   }
   const Ipv4Address address = lease->config.address;
   const Duration remaining_duration =
-      *lease->probation_end_time - host_.outages.get_listening_time(address) +
+      *lease->probation_end_time - host_.outages.get_reachable_time(address) +
       (expects_probes ? host_.outages.get_unverified_time(address) : 0s);
   return ProbationProgress{std::clamp<Duration>(remaining_duration, 0s, lease->probation),
                            lease->has_unowned_stray};
@@ -234,7 +234,7 @@ void LeaseTable::resume_probation(LeaseId lease_id, ProbationProgress progress) 
   if (Lease* const lease = find_mutable_lease(lease_id);
       lease != nullptr && lease->is_in_probation() && !lease->has_new_owner) {
     lease->probation_end_time =
-        host_.outages.get_listening_deadline(lease->config.address, progress.remaining_duration);
+        host_.outages.get_reachable_deadline(lease->config.address, progress.remaining_duration);
     lease->has_unowned_stray |= progress.has_unowned_stray;
     lease->has_resumed_probation = true;
   }
@@ -243,7 +243,7 @@ void LeaseTable::resume_probation(LeaseId lease_id, ProbationProgress progress) 
 bool LeaseTable::release_if_idle(LeaseId lease_id) {
   const Lease& lease = get_lease(lease_id);
   const Ipv4Address address = lease.config.address;
-  if (host_.outages.get_listening_time(address) < lease.hold_end_time ||
+  if (host_.outages.get_reachable_time(address) < lease.hold_end_time ||
       !std::ranges::all_of(
           lease.owners, [&](const Lease::Owner& owner) { return owner.vm->can_release(lease); })) {
     return false;

@@ -30,7 +30,7 @@ class LeaseTable {
   /// Takes `vm`, whose table has no records, out of its leases.
   void remove_owner(Vm& vm);
   /// Notes an inbound datagram that has no record.
-  void record_stray(LeaseId lease_id, const flow::Key& key);
+  void record_unsolicited_packet(LeaseId lease_id, const flow::Key& key);
   /// See Translator::record_port_loss.
   void record_port_loss(Duration duration, Endpoint endpoint);
 

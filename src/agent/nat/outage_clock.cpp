@@ -102,7 +102,7 @@ Duration OutageClock::get_unverified_time(Ipv4Address address) const {
   return is_verified ? 0s : current_time_ - start_time_;
 }
 
-MonotonicTime OutageClock::get_listening_time(Ipv4Address address) const {
+MonotonicTime OutageClock::get_reachable_time(Ipv4Address address) const {
   const Totals totals = get_totals(address);
   return current_time_ - totals.outage - totals.loss - get_unconfirmed_time(address);
 }

@@ -42,10 +42,10 @@ class OutageClock {
   /// Returns 0 if the last verdict on `address` was an answered probe, or else this clock's age.
   Duration get_unverified_time(Ipv4Address address) const;
   /// Returns a clock that runs only while every packet to `address` is known to arrive.
-  MonotonicTime get_listening_time(Ipv4Address address) const;
-  /// Returns the listening time at which `duration` from now has certainly passed.
-  MonotonicTime get_listening_deadline(Ipv4Address address, Duration duration) const {
-    return get_listening_time(address) + get_unconfirmed_time(address) + duration;
+  MonotonicTime get_reachable_time(Ipv4Address address) const;
+  /// Returns the reachable time at which `duration` from now has certainly passed.
+  MonotonicTime get_reachable_deadline(Ipv4Address address, Duration duration) const {
+    return get_reachable_time(address) + get_unconfirmed_time(address) + duration;
   }
 
  private:

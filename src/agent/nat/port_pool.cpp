@@ -163,7 +163,7 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
     range.is_open = index < open_count_;
     range.was_open |= range.is_open;
     range.is_idle &= !range.is_open;
-    range.survey.has_stayed_closed &= !range.is_open;
+    range.sweep_totals.has_stayed_closed &= !range.is_open;
   }
   ranges.resize(open_count_);
   if (!ranges.empty() && std::ranges::none_of(ranges, [&](const OwnedRange* range) {

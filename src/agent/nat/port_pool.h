@@ -32,7 +32,7 @@ struct OwnedRange {
   OutageClock::Totals credited_totals;
 
   /// The part that belongs to the sweep in progress.
-  struct Survey {
+  struct SweepTotals {
     bool has_stayed_closed = false;
     bool has_datagram_record = false;
     std::uint32_t record_count = 0;
@@ -41,7 +41,7 @@ struct OwnedRange {
     std::int32_t unconfirmed_ms = 0;
     OutageClock::Totals totals;
     std::bitset<1024> used_ports;
-  } survey;
+  } sweep_totals;
 };
 
 /// The ranges that one VM owns, and the list of open ones in its table.

@@ -42,11 +42,12 @@ void Sweep::start_sweep() {
     }
     OutageClock::Totals totals = host_.outages.get_totals(address);
     totals.loss += range.lease->port_loss;
-    range.survey = {.has_stayed_closed = !range.is_open,
-                    .outage_ms = to_credit_ms(totals.outage - range.credited_totals.outage),
-                    .loss_ms = to_credit_ms(totals.loss - range.credited_totals.loss),
-                    .unconfirmed_ms = to_credit_ms(host_.outages.get_unconfirmed_time(address)),
-                    .totals = totals};
+    range.sweep_totals = {
+        .has_stayed_closed = !range.is_open,
+        .outage_ms = to_credit_ms(totals.outage - range.credited_totals.outage),
+        .loss_ms = to_credit_ms(totals.loss - range.credited_totals.loss),
+        .unconfirmed_ms = to_credit_ms(host_.outages.get_unconfirmed_time(address)),
+        .totals = totals};
   }
 }
 
@@ -101,7 +102,7 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
   if (range != nullptr) {
     const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
     const std::int32_t credit_ms =
-        range->survey.outage_ms + (is_datagram_hold ? range->survey.loss_ms : 0);
+        range->sweep_totals.outage_ms + (is_datagram_hold ? range->sweep_totals.loss_ms : 0);
     // The hold of a datagram flow starts at most one timeout after its last packet.
     const std::int32_t lead_ms =
         is_datagram_hold ? state.timeouts.get_idle_timeout_ms(flow.protocol, control.state) : 0;
@@ -210,7 +211,7 @@ std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Con
   const bool is_connection =
       flow.protocol == IpProtocol::Tcp && flow::has_established_timeout(control.state);
   if (flow::is_open(control.state) &&
-      control.get_age_ms(start_ms_) - (is_connection ? range->survey.unconfirmed_ms : 0) >
+      control.get_age_ms(start_ms_) - (is_connection ? range->sweep_totals.unconfirmed_ms : 0) >
           state.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
     return FlowEvent::IdleTimeout;
   }
@@ -268,7 +269,7 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   const std::int32_t age_ms = control.get_age_ms(start_ms_);
   if (flow.protocol != IpProtocol::Tcp) {
     const Duration probation = control.state == FlowState::Foreign ? range->lease->probation : 0s;
-    const Duration silence = (age_ms - range->survey.unconfirmed_ms) * 1ms;
+    const Duration silence = (age_ms - range->sweep_totals.unconfirmed_ms) * 1ms;
     const Duration timeout =
         tables_.get_state().timeouts.get_idle_timeout_ms(flow.protocol, control.state) * 1ms;
     return silence > std::max<Duration>(hold_ms * 1ms, probation) &&
@@ -291,9 +292,9 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
 
 void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
   if (range != nullptr) {
-    ++range->survey.record_count;
-    range->survey.has_datagram_record |= flow.protocol != IpProtocol::Tcp;
-    range->survey.used_ports.set(flow.public_port % range->survey.used_ports.size());
+    ++range->sweep_totals.record_count;
+    range->sweep_totals.has_datagram_record |= flow.protocol != IpProtocol::Tcp;
+    range->sweep_totals.used_ports.set(flow.public_port % range->sweep_totals.used_ports.size());
   }
   recount_.count_record(flow);
   const flow::VmState& state = tables_.get_state();
@@ -330,11 +331,11 @@ void Sweep::finish_sweep() {
   groups_ = std::vector<GroupCounts>();
   tables_.get_state().swept_ns = start_ns_;
   for (auto& [lease_id, range] : ports_.get_ranges()) {
-    range.record_count = range.survey.record_count;
-    range.has_datagram_record = range.survey.has_datagram_record;
-    range.used_port_count = static_cast<std::uint32_t>(range.survey.used_ports.count());
-    range.is_idle = range.survey.has_stayed_closed && range.record_count == 0;
-    range.credited_totals = range.survey.totals;
+    range.record_count = range.sweep_totals.record_count;
+    range.has_datagram_record = range.sweep_totals.has_datagram_record;
+    range.used_port_count = static_cast<std::uint32_t>(range.sweep_totals.used_ports.count());
+    range.is_idle = range.sweep_totals.has_stayed_closed && range.record_count == 0;
+    range.credited_totals = range.sweep_totals.totals;
   }
 }
 

@@ -131,7 +131,7 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
   }
   host.count_drop(DropReason::Unsolicited);
   if (is_datagram(parsed)) {
-    leases.record_stray(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
+    leases.record_unsolicited_packet(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
   }
 }
 
@@ -220,7 +220,7 @@ void Translator::record_discarded_packet(const Packet& packet, MonotonicTime cur
     return verdict != flow::Verdict::NoFlow && verdict != flow::Verdict::LeaseMismatch;
   });
   if (!has_record) {
-    leases_.record_stray(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
+    leases_.record_unsolicited_packet(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
   }
 }
 

@@ -184,7 +184,7 @@ bool VerifiedFlows::record_reply(flow::Context& context, std::uint64_t digest) {
   return true;
 }
 
-void VerifiedFlows::record_stray(flow::Context& context) const {
+void VerifiedFlows::record_unsolicited_packet(flow::Context& context) const {
   const OwnedRange* const range = ports_.find_range(context.lease_id);
   if (context.key.protocol == IpProtocol::Tcp || range == nullptr ||
       !range->lease->is_in_probation()) {

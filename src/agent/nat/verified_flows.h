@@ -29,7 +29,7 @@ class VerifiedFlows {
   bool record_reply(flow::Context& context, std::uint64_t digest);
   /// Takes any other such packet. During a probation it may come from a previous holder's peer, so
   /// that its tuple becomes Foreign.
-  void record_stray(flow::Context& context) const;
+  void record_unsolicited_packet(flow::Context& context) const;
 
   void end_expired_flows();
   void end_all_flows(FlowEvent event);

@@ -215,7 +215,8 @@ void Vm::destroy_tables() {
 
 void Vm::add_range(const Lease& lease, flow::PortSpan ports) {
   OwnedRange& range = ports_.add_range(lease, ports);
-  range.survey.totals = range.credited_totals = host_.outages.get_totals(lease.config.address);
+  range.sweep_totals.totals = range.credited_totals =
+      host_.outages.get_totals(lease.config.address);
   range.credited_totals.outage -= downtime_;
   planner_.record_grant();
   is_out_of_ports_ = false;

@@ -76,7 +76,9 @@ class Vm final : public flow::FlowListener {
   /// Returns false if the VM has no record of the packet's tuple under its lease.
   bool translate_inbound(Packet& packet, const ParsedPacket& parsed);
   /// Notes the packet in `context`, for which track_packet has returned Held, as not delivered.
-  void record_held_packet(flow::Context& context) const { verified_flows_.record_stray(context); }
+  void record_held_packet(flow::Context& context) const {
+    verified_flows_.record_unsolicited_packet(context);
+  }
   /// `quoted` is the packet that the ICMP error quotes. Returns false if that has no live flow.
   bool translate_inbound_error(Packet& packet, const ParsedPacket& parsed,
                                const ParsedPacket& quoted);
@@ -122,11 +124,11 @@ class Vm final : public flow::FlowListener {
 
   void advance_sweep();
   void evaluate_needs();
-  /// See PortCensus::unavailable_count.
+  /// See PortUsageSample::unavailable_count.
   std::uint32_t count_unavailable_ports() const {
     return sweep_result_.foreign_count + held_port_count_ + ports_.get_missing_port_count();
   }
-  PortCensus take_census();
+  PortUsageSample count_port_usage();
   void update_demand();
   std::uint32_t get_block_limit() const;
   /// Returns get_block_limit(), or 0 while the VM is idle and its floor block is recalled.
@@ -154,7 +156,7 @@ class Vm final : public flow::FlowListener {
   /// Refuses the waiting packets that have no prospect. With `should_retry`, it tries each first.
   void process_pending_packets(bool should_retry);
   bool has_flow(const ParsedPacket& parsed) const;
-  std::optional<RefusalReason> find_obstacle(const PendingPacket& pending) const;
+  std::optional<RefusalReason> find_refusal_reason(const PendingPacket& pending) const;
 
   void finish_inbound(Packet& packet);
   bool translate_verified_reply(flow::Context& context, Packet& packet, const ParsedPacket& parsed);
@@ -187,10 +189,10 @@ class Vm final : public flow::FlowListener {
 
   /// The earliest time at which a spare block is released.
   MonotonicTime release_time_;
-  /// The values of VmState's counters at the last census.
+  /// The values of VmState's counters at the last sample.
   std::uint32_t demand_count_;
   std::uint32_t identification_count_;
-  std::uint32_t census_identification_count_ = identification_count_;
+  std::uint32_t sampled_identification_count_ = identification_count_;
   std::int32_t live_count_ = 0;
   std::uint32_t fragmented_count_ = 0;
   /// The time before this agent started for which the inherited records have no credit yet.

@@ -83,7 +83,7 @@ void Vm::evaluate_needs() {
   schedule_work();
 }
 
-PortCensus Vm::take_census() {
+PortUsageSample Vm::count_port_usage() {
   flow::VmState& state = get_state();
   const auto tuple_count =
       static_cast<std::uint32_t>(std::max(flow::load_shared(state.peak_tuple_count), 0));
@@ -108,7 +108,7 @@ PortCensus Vm::take_census() {
       .event_count = demand_count - std::exchange(demand_count_, demand_count),
       .fragmented_count = std::exchange(fragmented_count_, 0),
       .identification_count =
-          identification_count - std::exchange(census_identification_count_, identification_count),
+          identification_count - std::exchange(sampled_identification_count_, identification_count),
       .dns_server_count = flow::count_dns_servers(dns_server_bits),
       .pending_count = pending_packets_.count_port_requests(),
       .open_block_count = ports_.get_open_count(),
@@ -118,7 +118,8 @@ PortCensus Vm::take_census() {
 }
 
 void Vm::update_demand() {
-  VmDemand demand = planner_.plan_demand(take_census(), gateway_, pool_status_, host_.current_time);
+  VmDemand demand =
+      planner_.plan_demand(count_port_usage(), gateway_, pool_status_, host_.current_time);
   if (!has_guest_) {
     demand = {};
   }

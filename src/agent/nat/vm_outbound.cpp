@@ -129,7 +129,7 @@ flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
     result = flow::open_flow(context, state, true);
   }
   if (result == flow::OpenResult::NeedsPort) {
-    if (find_obstacle({kNoDeadline, parsed})) {
+    if (find_refusal_reason({kNoDeadline, parsed})) {
       permit_eviction(parsed.protocol);
     }
     result = searcher_.search_all_ports(context, sweep_result_.foreign_count);

@@ -47,23 +47,23 @@ void Vm::process_pending_packets(bool should_retry) {
       }
     };
     // A later packet of the socket may have opened the flow, which a refusal would end.
-    if (should_retry || (find_obstacle(pending) && has_flow(pending.parsed))) {
+    if (should_retry || (find_refusal_reason(pending) && has_flow(pending.parsed))) {
       retry_packet();
     }
-    if (outcome == Outcome::NeedsPort && find_obstacle(pending) &&
+    if (outcome == Outcome::NeedsPort && find_refusal_reason(pending) &&
         permit_eviction(pending.parsed.protocol)) {
       should_retry = true;
       retry_packet();
     }
     if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) {
       pending.needs_space = outcome == Outcome::NeedsSpace;
-      const std::optional<RefusalReason> obstacle = find_obstacle(pending);
-      if (!obstacle) {
+      const std::optional<RefusalReason> reason = find_refusal_reason(pending);
+      if (!reason) {
         return false;
       }
       const bool is_held =
-          *obstacle == RefusalReason::PoolExhausted && is_held_destination(pending.parsed);
-      refuse_packet(pending.bytes, pending.parsed, is_held ? RefusalReason::StreamHold : *obstacle);
+          *reason == RefusalReason::PoolExhausted && is_held_destination(pending.parsed);
+      refuse_packet(pending.bytes, pending.parsed, is_held ? RefusalReason::StreamHold : *reason);
     }
     return true;
   });
@@ -75,7 +75,7 @@ bool Vm::has_flow(const ParsedPacket& parsed) const {
   return flow::find_flow<flow::Direction::Outbound>(context, get_state());
 }
 
-std::optional<RefusalReason> Vm::find_obstacle(const PendingPacket& pending) const {
+std::optional<RefusalReason> Vm::find_refusal_reason(const PendingPacket& pending) const {
   if (!has_guest_ || host_.current_time >= pending.deadline) {
     return pending.needs_space ? RefusalReason::FlowTableFull : RefusalReason::GrantTimeout;
   }

@@ -126,7 +126,7 @@ void LogReplica::discard_unrevealed_entries() {
   rebuild_head_state();
 }
 
-void LogReplica::reveal_entries(std::uint64_t sequence) {
+void LogReplica::publish_entries(std::uint64_t sequence) {
   while (get_revealed_revision().sequence < sequence) {
     RetainedEntry& entry =
         entries_.at(get_revealed_revision().sequence + 1 - entries_.front().revision.sequence);

@@ -68,7 +68,7 @@ class LogReplica {
   Status load_checkpoint(std::string_view encoded_snapshot);
   void discard_unrevealed_entries();
   /// Advances the watermark to the committed `sequence` and notifies the observers.
-  void reveal_entries(std::uint64_t sequence);
+  void publish_entries(std::uint64_t sequence);
 
   void add_observer(StateObserver& observer) { observers_.push_back(&observer); }
 

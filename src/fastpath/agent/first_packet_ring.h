@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "agent/first_packet_log.h"
+#include "agent/paths/first_packet_log.h"
 #include "fastpath/bpf/agent_maps.h"
 
 namespace blocknat::fastpath {

@@ -3,8 +3,8 @@
 // Layout of the agent program's maps, apart from the flow tables. They outlive the daemon, and the
 // programs of the next release use them too. Freestanding: shared by the program and the daemon.
 
-#include "agent/first_packet.h"
 #include "agent/flow/layout.h"
+#include "agent/paths/first_packet.h"
 #include "fastpath/bpf/common_maps.h"
 
 namespace blocknat::fastpath {

@@ -83,12 +83,12 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
  public:
   Supervisor(EventLoop& loop, StoreOptions options, TlsContext tls,
              std::unique_ptr<StoreDirectory> directory, LogStoreObserver& observer,
-             BorderWitnessSource get_border_witnesses, EntryVerifier verify_entries)
+             RecoveryReportSource get_recovery_reports, EntryVerifier verify_entries)
       : options_(std::move(options)),
         tls_(std::move(tls)),
         directory_(std::move(directory)),
         observer_(observer),
-        get_border_witnesses_(std::move(get_border_witnesses)),
+        get_recovery_reports_(std::move(get_recovery_reports)),
         verify_entries_(std::move(verify_entries)),
         core_(build_recovery_config(options_, directory_->get_state()), *this),
         timer_(loop, [this] { handle_timeout(); }),
@@ -363,11 +363,11 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
     });
   }
 
-  void continue_border_override(std::span<const BorderWitness> witnesses) {
+  void continue_border_override(std::span<const BorderRecoveryReport> recovery_reports) {
     if (!border_override_) {
       return;
     }
-    const auto state = border_override_->request.poll_state(witnesses, get_monotonic_time());
+    const auto state = border_override_->request.poll_state(recovery_reports, get_monotonic_time());
     if (core_.lacks_logs(/*ignores_stopping=*/true) && state && *state == nullptr) {
       return;
     }
@@ -383,9 +383,9 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
   }
 
   void handle_timeout() {
-    const std::vector<BorderWitness> witnesses = get_border_witnesses_();
-    core_.handle_border_witnesses(witnesses, get_monotonic_time());
-    continue_border_override(witnesses);
+    const std::vector<BorderRecoveryReport> recovery_reports = get_recovery_reports_();
+    core_.handle_recovery_reports(recovery_reports, get_monotonic_time());
+    continue_border_override(recovery_reports);
     timer_.set_deadline(core_.get_phase() == RecoveryStatus::SEEDING
                             ? get_monotonic_time() + kSeedingPollInterval
                             : core_.get_next_deadline());
@@ -458,7 +458,7 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
   const TlsContext tls_;
   std::unique_ptr<StoreDirectory> directory_;
   LogStoreObserver& observer_;
-  BorderWitnessSource get_border_witnesses_;
+  RecoveryReportSource get_recovery_reports_;
   const EntryVerifier verify_entries_;
   /// The data directory in which the empty log of a new cluster was found.
   std::optional<std::uint64_t> bootstrap_generation_;
@@ -498,10 +498,9 @@ class Supervisor final : public StoreService, RecoveryActions, MemberObserver {
 
 }  // namespace
 
-Result<std::unique_ptr<StoreService>> StoreService::create(EventLoop& loop, StoreOptions options,
-                                                           LogStoreObserver& observer,
-                                                           BorderWitnessSource get_border_witnesses,
-                                                           EntryVerifier verify_entries) {
+Result<std::unique_ptr<StoreService>> StoreService::create(
+    EventLoop& loop, StoreOptions options, LogStoreObserver& observer,
+    RecoveryReportSource get_recovery_reports, EntryVerifier verify_entries) {
   if (!options.controllers.contains(options.name)) {
     return make_error("{} is not among the declared controllers", options.name);
   }
@@ -516,7 +515,7 @@ Result<std::unique_ptr<StoreService>> StoreService::create(EventLoop& loop, Stor
   }
   auto supervisor =
       std::make_unique<Supervisor>(loop, std::move(options), tls, std::move(directory), observer,
-                                   std::move(get_border_witnesses), std::move(verify_entries));
+                                   std::move(get_recovery_reports), std::move(verify_entries));
   BLOCKNAT_RETURN_IF_ERROR(supervisor->start(loop));
   return supervisor;
 }

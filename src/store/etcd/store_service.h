@@ -21,12 +21,12 @@ namespace blocknat::store {
 class StoreService {
  public:
   /// Returns the latest report of each border that was heard in about the last second.
-  using BorderWitnessSource = std::function<std::vector<BorderWitness>()>;
+  using RecoveryReportSource = std::function<std::vector<BorderRecoveryReport>()>;
 
-  /// Neither `observer` nor `get_border_witnesses` is called before `loop` runs.
+  /// Neither `observer` nor `get_recovery_reports` is called before `loop` runs.
   static Result<std::unique_ptr<StoreService>> create(EventLoop& loop, StoreOptions options,
                                                       LogStoreObserver& observer,
-                                                      BorderWitnessSource get_border_witnesses,
+                                                      RecoveryReportSource get_recovery_reports,
                                                       EntryVerifier verify_entries);
   virtual ~StoreService() = default;
 
