@@ -1,6 +1,6 @@
 # Forwarding rules for VMs without a bridge
 
-Fixes N242, N243 and N260.
+Fixes N242, N243, N260, N346 and N347.
 
 **Problem.** `iifname vnet0 tcp dport 25 drop` in a `forward` chain is how an operator filters a routed guest. NAT traffic
 never entered the host's IP stack, so the rule matched nothing. A tester, a model, found 19 of 22 forms of rule bypassed that a NAT of
@@ -35,6 +35,30 @@ Failed attempts:
 - Turning forwarding on with the value 2, to notice when the operator later writes 1. Netlink refuses it on Linux 7.3.
 - Requiring the mark in the port's routing rule too. `rp_filter` looks up the reverse route without it, and dropped every request.
 
+## Errors that the host generates
+
+A reviewer, a model, found that the host routes the ICMP error of a `REJECT` by its main table, so another tenant's VM with
+the same address read the quoted payload (N346). Eleven forms leaked without a bridge, among them resets, IP options, a TTL
+of 0, a smaller MTU and rejected replies. Five leaked on a bridge with `br_netfilter`.
+
+| Option | Result |
+| --- | --- |
+| Route the error by the packet's mark | Needs `fwmark_reflect`, which changes the whole host, and a mark that the host's rules would see. |
+| Identify it by its conntrack entry | Turns connection tracking on, and misses the raw chains. |
+| Record every NAT flow in a set | An unbounded set, and an update for each packet. |
+| Drop every error that quotes a VM's address | Also drops the errors for the VM's traffic with the host. |
+| **That, with exceptions** | Chosen, and the only one built. Address pairs that were seen outside the NAT are exempt, as is an error through the interface of the only routed VM with its address. |
+
+A full set drops errors and leaks none. A routed request with a foreign source or a destination of the host is dropped before the
+host's rules. The cost is one more prerouting chain with a route lookup for each request, which was not measured.
+
+Limits: a VM on a bridge with `br_netfilter`, or with a shared address, gets no errors for packets that the host forwards
+outside the NAT either. On such a bridge, an error for a forged source goes to that source, as for any other bridged frame.
+The packets of `synproxy` and `dup` rules are not confined. A reassembly timeout's error passes the same chain, and has no test.
+
+Zones were the interface index modulo 32,768, so two VMs could share one (N347). A newer VM with the same address now takes the
+next free zone. It moves back when the older one leaves, and a stateful firewall then sees its connections as new.
+
 ## Which VMs move
 
 Three alternating runs of `bench.agent.attachments --only paths`, with everything on one core of a busy machine:
@@ -61,4 +85,4 @@ which a bridge or a capture does not set. Asking OVSDB was rejected, because its
 A stopped switch clears the flags, the port's first. The first version lost the evidence in that order, and attached the VM.
 A refusal now lasts until the switch runs again without the port. An agent that starts while the switch is stopped cannot know.
 
-**Tests.** `tests/cluster/hosts/test_forwarding_rules.py`, `test_open_vswitch.py` and `tests/attachment/forwarding_rules_test.cpp`.
+**Tests.** `tests/cluster/hosts/test_forwarding_rules.py`, `test_host_errors.py`, `test_open_vswitch.py` and `tests/attachment/forwarding_rules_test.cpp`.

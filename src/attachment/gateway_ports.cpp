@@ -119,8 +119,10 @@ Result<GatewayConnection> connect_port(const GatewayPorts::PortRequest& request,
                                .vm_interface_name = is_bridged ? "" : vm_link.name,
                                .port_index = pair.index,
                                .port_name = get_gateway_port_name(vm_link.index),
+                               .vm_address = request.vm_address,
                                .gateway_mac_address = get_gateway_mac_address(request.vm_address),
                                .is_bridged = is_bridged,
+                               .calls_iptables = policy.calls_iptables(vm_link),
                                .is_released = !is_bridged && request.is_released};
   if (!is_bridged && request.is_routed) {
     BLOCKNAT_RETURN_IF_ERROR(routes);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <map>
+#include <set>
 #include <vector>
 
 #include "fastpath/bpf/host_watch.h"
@@ -99,6 +101,11 @@ flush set ip {0} gateway_ports
 flush set ip {0} port_pairs
 flush set ip {0} nat_destinations
 flush set ip {0} closed_interfaces
+flush set ip {0} vm_addresses
+flush set ip {0} quoted_addresses
+flush set ip {0} gateway_addresses
+flush set ip {0} routed_requests
+flush set ip {0} unique_destinations
 )";
 
 // Without zones, the host would join the connections and the fragments of VMs with one address.
@@ -115,6 +122,55 @@ constexpr std::string_view kZoneChains = R"(table ip {0} {{
   chain separate_connections {{
     type filter hook prerouting priority -201;
     goto select_zone
+  }}
+}}
+)";
+
+// The host routes the ICMP errors and TCP resets that it generates by its main table, which may
+// lead to another guest or to the underlay. They carry no trace of the offending packet's
+// interface. An error that quotes a VM's address therefore passes only if the quoted addresses were
+// seen outside the NAT, or if it leaves through the interface of the only VM with that address.
+//
+// @nh,96,64 is the pair of source and destination address. @th,160,32 and @th,192,32 are those of
+// the quoted packet. nft 1.0.6 does not look up a raw payload in a set of addresses.
+constexpr std::string_view kErrorChains = R"(table ip {0} {{
+  set vm_addresses {{ type ipv4_addr; elements = {{ {5} }}; }}
+  set quoted_addresses {{ typeof @th,160,32; elements = {{ {1} }}; }}
+  set gateway_addresses {{ type ether_addr; elements = {{ {2} }}; }}
+  set routed_requests {{ type iface_index . ether_addr; {3} }}
+  set unique_destinations {{ type iface_index . ipv4_addr; {4} }}
+  set pairs_to_host {{ typeof @nh,96,64; flags dynamic, timeout; timeout 5s; size 65536; }}
+  set pairs_to_vms {{ typeof @nh,96,64; flags dynamic, timeout; timeout 5s; size 65536; }}
+  set nat_pairs_to_host {{ typeof @nh,96,64; flags dynamic, timeout; timeout 5s; size 65536; }}
+  chain record_nat_request {{
+    iif . ether daddr @routed_requests drop
+    ip saddr @vm_addresses update @nat_pairs_to_host {{ @nh,96,64 }} accept
+    drop
+  }}
+  chain record_pairs {{
+    type filter hook prerouting priority -2147483647;
+    ether daddr @gateway_addresses fib daddr type local goto record_nat_request
+    ether daddr @gateway_addresses accept
+    ether saddr @gateway_addresses accept
+    ip saddr @vm_addresses fib daddr type local update @pairs_to_host {{ @nh,96,64 }}
+    ip daddr @vm_addresses update @pairs_to_vms {{ @nh,96,64 }}
+  }}
+  chain check_error {{
+    fib daddr type local accept
+    @th,192,32 @quoted_addresses @th,160,64 != @pairs_to_vms drop
+    @th,160,32 != @quoted_addresses accept
+    @th,160,64 @pairs_to_host @th,160,64 != @nat_pairs_to_host accept
+    oif . ip daddr != @unique_destinations drop
+  }}
+  chain check_reset {{
+    ip saddr @vm_addresses drop
+    ip daddr @vm_addresses oif . ip daddr != @unique_destinations drop
+  }}
+  chain confine_errors {{
+    type filter hook output priority 2147483646;
+    icmp type {{ destination-unreachable, redirect, time-exceeded, parameter-problem }} \
+      goto check_error
+    tcp flags & rst != 0 fib saddr type != local goto check_reset
   }}
 }}
 )";
@@ -141,6 +197,7 @@ constexpr std::string_view kRoutedChains = R"(  map stations_{vm} {{
   }}
   chain from_vm_{vm} {{
     type filter hook ingress device "{vm_name}" priority 2147483646;
+    iif {vm} ether daddr {gateway} ip saddr != {address} drop
     iif {vm} ether daddr {gateway} ether type ip \
       update @stations_{vm} {{ {station_hash} : @ll,48,48 }} meta pkttype set host accept
     iif {vm} ether daddr {gateway} ether type arp fwd to {port}
@@ -167,7 +224,8 @@ std::string format_connection(std::string_view format, const GatewayConnection& 
       fmt::arg("gateway", format_mac_address(connection.gateway_mac_address)),
       fmt::arg("guest", format_mac_address(connection.guest_mac_address)),
       fmt::arg("transit", format_mac_address(get_transit_mac_address(connection.port_index))),
-      fmt::arg("zone", 0x8000U | (connection.vm_interface_index & 0x7fffU)),
+      fmt::arg("address", to_string(connection.vm_address)),
+      fmt::arg("address_value", connection.vm_address.get_value()),
       fmt::arg("station_hash", kStationHash));
 }
 
@@ -198,6 +256,50 @@ std::string format_ip_table(const std::vector<GatewayConnection>& connections) {
   return fmt::format(kIpTable, kIpTableName, format("{port}, "),
                      format("{vm} . {port}, {port} . {vm}, "), format("{vm} . {gateway}, "),
                      closed_interfaces, kRouteMark, ~kRouteMark, kStationHash);
+}
+
+std::string format_zone_chains(const std::vector<GatewayConnection>& connections) {
+  std::string reply_zones;
+  std::string request_zones;
+  std::set<std::pair<Ipv4Address, unsigned>> used_zones;
+  for (const GatewayConnection& connection : connections) {
+    // Only the VMs with one address need different zones.
+    unsigned zone = 0;
+    for (unsigned offset = 0; offset <= 0x7fffU; ++offset) {
+      zone = 0x8000U | ((connection.vm_interface_index + offset) & 0x7fffU);
+      if (used_zones.emplace(connection.vm_address, zone).second) {
+        break;
+      }
+    }
+    reply_zones += fmt::format("{} : {}, ", connection.port_index, zone);
+    request_zones +=
+        fmt::format("{} : {}, ", format_connection("{vm} . {gateway}", connection), zone);
+  }
+  return fmt::format(kZoneChains, kIpTableName, reply_zones, request_zones);
+}
+
+std::string format_error_chains(const std::vector<GatewayConnection>& connections) {
+  std::map<Ipv4Address, unsigned> vm_counts;
+  for (const GatewayConnection& connection : connections) {
+    ++vm_counts[connection.vm_address];
+  }
+  std::string routed_requests;
+  std::string unique_destinations;
+  for (const GatewayConnection& connection : connections) {
+    if (connection.is_routed) {
+      routed_requests += format_connection("{vm} . {gateway}, ", connection);
+      if (vm_counts[connection.vm_address] == 1) {
+        unique_destinations += format_connection("{vm} . {address}, ", connection);
+      }
+    }
+  }
+  // nft refuses an empty list.
+  const auto format_list = [](const std::string& elements) {
+    return elements.empty() ? "" : fmt::format("elements = {{ {} }};", elements);
+  };
+  return fmt::format(kErrorChains, kIpTableName, format_elements("{address_value}, ", connections),
+                     format_elements("{gateway}, ", connections), format_list(routed_requests),
+                     format_list(unique_destinations), format_elements("{address}, ", connections));
 }
 
 // Declaring a table first makes its deletion succeed if it does not exist.
@@ -235,7 +337,11 @@ GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections
   std::string netdev_chains;
   std::vector<GatewayConnection> bridged;
   std::vector<GatewayConnection> routed;
+  std::vector<GatewayConnection> passing_ip_chains;
   for (const GatewayConnection& connection : connections) {
+    if (connection.is_routed || connection.calls_iptables) {
+      passing_ip_chains.push_back(connection);
+    }
     const auto add_chains = [&](std::string_view format, std::size_t count) {
       netdev_chains += format_connection(format, connection);
       rules.chain_count += count;
@@ -265,8 +371,11 @@ GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections
     rules.chain_count += 4;
   }
   if (std::ranges::any_of(routed, &GatewayConnection::has_zone)) {
-    tables += fmt::format(kZoneChains, kIpTableName, format_elements("{port} : {zone}, ", routed),
-                          format_elements("{vm} . {gateway} : {zone}, ", routed));
+    tables += format_zone_chains(routed);
+    rules.chain_count += 2;
+  }
+  if (!passing_ip_chains.empty()) {
+    tables += format_error_chains(passing_ip_chains);
     rules.chain_count += 2;
   }
   const std::string bridge_deletion = format_table_deletion("bridge", kLinkTableName);

@@ -29,8 +29,11 @@ struct GatewayConnection {
   std::string vm_interface_name;
   unsigned port_index = 0;
   std::string port_name;
+  Ipv4Address vm_address;
   MacAddress gateway_mac_address{};
   bool is_bridged = false;
+  /// The bridge passes its frames to the host's IPv4 chains.
+  bool calls_iptables = false;
   /// Without a bridge: the NAT reads the VM's interface itself, and only sends through the port.
   bool is_released = false;
   /// Without a bridge: the host routes the IPv4 packets. See GatewayRoutes.
@@ -60,6 +63,7 @@ struct GatewayRules {
   std::size_t chain_count = 0;
 };
 
+/// `connections` must be sorted by vm_interface_index, so that an older VM keeps its zone.
 GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections);
 
 }  // namespace blocknat::attachment

@@ -192,8 +192,12 @@ std::span<const QueueingDiscipline> HostPolicy::get_disciplines(unsigned interfa
 bool HostPolicy::has_bridge_rules(const Link& port) const {
   const Link* bridge = links_->find_by_index(port.master_index);
   const bool has_ip_rules = has_legacy_ip_rules_ || !ip_chains_.empty();
-  return bridge != nullptr && (has_bridge_chains_ || (has_ip_rules && (bridges_call_iptables_ ||
-                                                                       bridge->calls_iptables)));
+  return bridge != nullptr && (has_bridge_chains_ || (has_ip_rules && calls_iptables(port)));
+}
+
+bool HostPolicy::calls_iptables(const Link& port) const {
+  const Link* bridge = links_->find_by_index(port.master_index);
+  return bridge != nullptr && (bridges_call_iptables_ || bridge->calls_iptables);
 }
 
 bool HostPolicy::may_track_connections() const {

@@ -62,6 +62,8 @@ class HostPolicy {
   std::size_t get_own_chain_count() const { return own_chain_count_; }
   /// Returns false only if the rules that query_interface has read track no connection.
   bool may_track_connections() const;
+  /// Returns whether `port` is on a bridge that passes its frames to the host's IPv4 chains.
+  bool calls_iptables(const Link& port) const;
   /// A user-space Open vSwitch has exited, and nothing shows which ports it will have again.
   bool is_switch_stopped() const { return switch_ != nullptr && !switch_->is_promiscuous; }
   std::span<const QueueingDiscipline> get_disciplines(unsigned interface_index) const;
