@@ -76,7 +76,7 @@ Real clients through a dev cluster, with a relay that delays UDP replies by 30 m
 | `ping -c 4`, no delay | 100 | 0 | 1 of 100 |
 
 In `scenarios/ports/quic.yaml`, three crawlers in turn need 711 of 1,008 blocks toward one server. None of their 126,000 flows, and none of 4,213
-of 40 neighbours, was refused.
+of 40 neighbours, was refused. Nor was any flow in `crawler` (120,032), `tenant-storm` (1,203,731) or `oversubscribed` (5,039).
 
 ## Deleted monitors
 
@@ -90,3 +90,5 @@ one probe per address in 5 s, whatever the number of borders. `ReplyLossTracker`
 | Overflows and flood limits of the tunnel socket | Probations. They need no probe. |
 
 The cost: a peer that no VM has ever heard as a stream, because its path was dead from the start, is no longer covered by a sample of probes (N341).
+Nor is a stream too young to be reported when its host dies: with a reboot and a total outage throughout the probation, 40 of 65
+streams that were heard for under 1 s reached another VM, and 0 of 85 on 0.2.0. With a loss that probes do not notice, 57 of 61 did.

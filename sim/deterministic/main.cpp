@@ -16,7 +16,7 @@ struct Options {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   unsigned job_count = std::thread::hardware_concurrency();
-  bool prints_trace = false;
+  blocknat::deterministic::RunOptions run;
 };
 
 thread_local std::uint64_t current_seed = 0;
@@ -35,8 +35,7 @@ std::uint64_t run_seeds(const Options& options) {
   std::uint64_t failure_count = 0;
   const auto run_worker = [&] {
     while ((current_seed = next_seed++) < options.first_seed + options.seed_count) {
-      const RunResult result =
-          blocknat::deterministic::run_simulation(current_seed, options.prints_trace);
+      const RunResult result = blocknat::deterministic::run_simulation(current_seed, options.run);
       const std::scoped_lock lock(mutex);
       total.fingerprint ^= result.fingerprint;
       for (const auto& [name, count] : result.event_counts) {
@@ -71,7 +70,9 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--count", options.seed_count, "Number of consecutive seeds")
       ->check(CLI::PositiveNumber);
   app.add_option("--jobs", options.job_count, "Number of threads")->check(CLI::Range(1, 1024));
-  app.add_flag("--trace", options.prints_trace, "Print faults, log messages and lease changes");
+  app.add_flag("--trace", options.run.prints_trace, "Print faults, log messages and lease changes");
+  app.add_flag("--min-stream-reuse-delay", options.run.has_min_stream_reuse_delay,
+               "Let long holds expire after 1 s");
   CLI11_PARSE(app, argument_count, arguments);
   std::signal(SIGABRT, print_aborted_seed);
   return run_seeds(options) == 0 ? 0 : 1;

@@ -26,7 +26,7 @@ void Region::declare_resources() {
     // Small blocks follow the traffic. An address has only 63 large ones, which floors exhaust.
     gateway.set_block_size(index == 1 ? 32 : kLargeBlockSize);
     gateway.set_reuse_delay_ms(to_milliseconds(kReuseDelay));
-    gateway.set_stream_reuse_delay_ms(to_milliseconds(kStreamReuseDelay));
+    gateway.set_stream_reuse_delay_ms(to_milliseconds(world_.stream_reuse_delay));
     gateway.set_udp_timeout_ms(to_milliseconds(kDatagramTimeout));
     gateway.set_icmp_timeout_ms(to_milliseconds(kDatagramTimeout));
     gateway.set_tcp_transitory_timeout_ms(2000);

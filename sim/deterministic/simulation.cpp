@@ -196,8 +196,8 @@ void run_old_disk_phase(World& world) {
 
 }  // namespace
 
-RunResult run_simulation(std::uint64_t seed, bool prints_trace) {
-  World world(seed, prints_trace);
+RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
+  World world(seed, options);
   create_nodes(world);
   world.region.declare_resources();
   run_until(world, "no_startup", kConvergenceTimeout, [&] { return check_recovery(world, 0s); });

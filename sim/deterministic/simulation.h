@@ -7,6 +7,13 @@
 
 namespace blocknat::deterministic {
 
+struct RunOptions {
+  /// Does not change the run.
+  bool prints_trace = false;
+  /// Long holds otherwise mask defects of holds and probations.
+  bool has_min_stream_reuse_delay = false;
+};
+
 struct RunResult {
   /// Empty if every invariant held and the cluster recovered.
   std::string violation;
@@ -17,7 +24,7 @@ struct RunResult {
 };
 
 /// Runs the real cores of a small region in virtual time: start-up, traffic with faults, and
-/// recovery. `prints_trace` does not change the run.
-RunResult run_simulation(std::uint64_t seed, bool prints_trace);
+/// recovery.
+RunResult run_simulation(std::uint64_t seed, const RunOptions& options);
 
 }  // namespace blocknat::deterministic

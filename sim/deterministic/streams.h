@@ -14,7 +14,7 @@ namespace blocknat::deterministic {
 /// count.
 ///
 /// Some streams lose every packet once their VM has heard them. After the release of their block,
-/// no other VM may get their tuples within kStreamReuseDelay (S10).
+/// no other VM may get their tuples within `stream_reuse_delay` (S10).
 class Streams {
  public:
   explicit Streams(World& world) : world_(world) {}

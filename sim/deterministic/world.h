@@ -16,7 +16,6 @@ namespace blocknat::deterministic {
 
 inline constexpr Duration kHostTimeout = 2s;
 inline constexpr Duration kReuseDelay = 1s;
-inline constexpr Duration kStreamReuseDelay = 15s;
 /// The UDP and ICMP idle timeout.
 inline constexpr Duration kDatagramTimeout = 1s;
 /// A border daemon discards the packets that were queued during a longer stall.
@@ -26,7 +25,10 @@ inline constexpr std::int64_t kStartUnixMilliseconds = 1'800'000'000'000;
 
 /// Everything in one run. All of it is a function of the seed.
 struct World {
-  World(std::uint64_t seed, bool should_trace) : prints_trace(should_trace), random(seed) {}
+  World(std::uint64_t seed, const RunOptions& options)
+      : prints_trace(options.prints_trace),
+        random(seed),
+        stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s) {}
 
   auto& draw_element(auto& container) { return container[random.draw_below(container.size())]; }
 
@@ -59,6 +61,7 @@ struct World {
   bool prints_trace;
   RunResult result;
   Random random;
+  Duration stream_reuse_delay;
   bool has_fence_command = random.draw_bool(0.5);
   /// A short permit expires during the faults.
   Duration permit_duration =

@@ -17,6 +17,8 @@ JOB_COUNT = min(8, os.cpu_count())
 # The check at a grant would end each seed before any tuple is reused.
 REMOVE_GRANT_CHECK = ("sim/deterministic/internet.cpp", r"if \(.* \+ delay < get_reuse_time\(request\)\)", "if (false)")
 # Most streams have long holds, which would mask the safeguards of a probation.
+MASKED_BY_LONG_HOLDS = {"probation"}
+# Even long holds of 1 s mask the removal of `request_digest` in SEED_COUNT seeds.
 REMOVE_LONG_HOLDS = ("src/agent/nat/sweep.cpp", r"flow\.private_address == 0 \|\|", "true ||")
 
 # Name: (the invariants that may report it, [(source file, pattern, replacement)]).
@@ -39,7 +41,7 @@ MUTATIONS = {
     "quarantine": ("early_grant", [
         ("src/controller/fencing/revoker.cpp", r" \+ state\.get_quarantine_duration\(lease\.key\)", "")]),
     "probation": ("misdelivered", [
-        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if ("), REMOVE_LONG_HOLDS]),
+        ("src/agent/nat/lease_table.cpp", r"if \(config\.needs_probation \|\| ", "if (")]),
     "long_hold": ("lost_long_hold|stream_reused", [
         ("src/agent/control/lease_reconciler.cpp", r"long_holds_\.import_lease\(.*\);", "")]),
     "request_digest": ("misdelivered", [
@@ -117,6 +119,12 @@ def test_every_seed_keeps_the_invariants_and_recovers():
         assert f"{event}: " in result.stdout
 
 
+def test_seeds_keep_the_invariants_with_the_minimum_stream_reuse_delay():
+    result = run_seeds(PROGRAM, "--count", SEED_COUNT, "--jobs", JOB_COUNT, "--min-stream-reuse-delay")
+
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
 def test_seeds_replay_exactly():
     def get_fingerprint(*arguments):
         return re.search(r"fingerprint: (\w+)", run_seeds(PROGRAM, "--count", 20, *arguments).stdout)[1]
@@ -128,6 +136,8 @@ def test_seeds_replay_exactly():
 def test_removal_of_a_safeguard_is_detected(safeguard, tmp_path):
     invariants, edits = MUTATIONS[safeguard]
     command = [build_mutant(edits, tmp_path), f"--count={SEED_COUNT}", f"--jobs={JOB_COUNT}"]
+    if safeguard in MASKED_BY_LONG_HOLDS:
+        command.append("--min-stream-reuse-delay")
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as mutant:
         detection = next((line for line in mutant.stdout if re.match(rf"seed \d+: ({invariants}):", line)), None)
