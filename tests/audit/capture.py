@@ -4,7 +4,7 @@ import socket
 import struct
 import typing
 
-from audit.payload import Tag, find_tag
+from audit.payload import ECHO_REPLY_KIND, SERVER_ADDRESS, Kind, Tag, find_tag
 
 PROTOCOL_NAMES = {1: "icmp", 6: "tcp", 17: "udp"}
 SYN, RST, ACK = 0x02, 0x04, 0x10
@@ -45,8 +45,12 @@ def parse_packet(timestamp, is_outgoing, data):
         timestamp_option = body[20:(body[12] >> 4) * 4].partition(b"\x08\x0a")[2][:4]
     else:
         source_port, destination_port = struct.unpack_from("!HH", body)
-    return Packet(timestamp, is_outgoing, protocol, (socket.inet_ntoa(data[12:16]), source_port),
-                  (socket.inet_ntoa(data[16:20]), destination_port), find_tag(body), flags, sequence, acknowledgment,
+    source_address, tag = socket.inet_ntoa(data[12:16]), find_tag(body)
+    # A fragment after the first has no ICMP type, so the source address identifies an echo reply.
+    if protocol == "icmp" and source_address == SERVER_ADDRESS and tag and tag.kind == ECHO_REPLY_KIND:
+        tag = tag._replace(kind=Kind.REPLY)
+    return Packet(timestamp, is_outgoing, protocol, (source_address, source_port),
+                  (socket.inet_ntoa(data[16:20]), destination_port), tag, flags, sequence, acknowledgment,
                   timestamp_option)
 
 

@@ -13,8 +13,8 @@ import socket
 import sys
 import time
 
-from audit.payload import (FRAGMENTED_SIZE, MIN_STALL, REQUEST_INTERVAL, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT,
-                           Kind, Mode, Tag, encode_payload, find_tag)
+from audit.payload import (ECHO_REPLY_KIND, FRAGMENTED_SIZE, MIN_STALL, REQUEST_INTERVAL, SECONDARY_PORTS,
+                           SERVER_ADDRESS, SERVER_PORT, Kind, Mode, Tag, encode_payload, find_tag)
 
 SOCKET_TYPES = {"tcp": (socket.SOCK_STREAM, 0), "udp": (socket.SOCK_DGRAM, 0),
                 "icmp": (socket.SOCK_DGRAM, socket.IPPROTO_ICMP)}
@@ -31,6 +31,8 @@ class CorruptPayloadError(Exception):
 
 
 class Connection:
+    reply_kind = Kind.REPLY
+
     def __init__(self, protocol, tag, size, server_port):
         self.protocol, self.tag, self.size, self.server_port = protocol, tag, size, server_port
         self.socket = socket.socket(socket.AF_INET, *SOCKET_TYPES[protocol])
@@ -70,7 +72,7 @@ class Connection:
 
     def verify_payload(self, data):
         tag = find_tag(data)
-        is_own_reply = tag and tag.kind == Kind.REPLY and tag.flow_id == self.tag.flow_id
+        is_own_reply = tag and tag.kind == self.reply_kind and tag.flow_id == self.tag.flow_id
         if not tag or data != encode_payload(tag, self.size if is_own_reply else len(data)):
             raise CorruptPayloadError
 
@@ -105,6 +107,8 @@ class Connection:
 
 class EchoConnection(Connection):
     """A ping socket, whose datagrams include the ICMP header."""
+
+    reply_kind = ECHO_REPLY_KIND
 
     async def exchange_first_request(self):
         self.socket.connect((SERVER_ADDRESS, 0))

@@ -24,6 +24,9 @@ class Kind(enum.IntEnum):
     SPOOFED = 4
 
 
+ECHO_REPLY_KIND = Kind.REQUEST  # An echo reply returns the request's payload unchanged (RFC 792).
+
+
 class Mode(enum.IntEnum):
     SHORT = 0  # One request and one reply.
     LONG = 1  # A request every REQUEST_INTERVAL seconds.

@@ -6,6 +6,9 @@ IDLE_TIMEOUT = 2  # udp_timeout and icmp_timeout, in seconds.
 REUSE_DELAY = 2
 QUARANTINE = IDLE_TIMEOUT + REUSE_DELAY
 HOST_TIMEOUT = 4
+# Half of the flows get a late reply, so the default of 24 h would reserve nearly every tuple of the 20 free blocks of
+# shop. This value is the duration of a Mode.STREAM flow. The other gateways have the default.
+SHOP_STREAM_REUSE_DELAY = 8
 CONTROLLERS = [f"controller-{index}" for index in range(3)]
 BORDERS = [f"border-{index}" for index in range(3)]
 HOSTS = [f"host-{index}" for index in range(3)]
@@ -41,6 +44,7 @@ class Vm(typing.NamedTuple):
     burst_rate: int
     is_below_floor: bool  # Whether these rates need fewer tuples than min_ports_per_vm.
     replacement_count: int = 0
+    has_guest_id: bool = False
 
     @property
     def name(self):
@@ -55,19 +59,23 @@ VMS = [Vm("shop-0", "shop", "host-0", "10.0.0.5", 5, 300, False),
        Vm("blog-0", "blog", "host-0", "10.0.0.5", 50, 50, True),
        Vm("wiki-0", "wiki", "host-2", "10.0.0.5", 50, 50, True)]
 # Only fill_mail_pool declares these. They open long flows, and those that a fault requests.
-MAIL_VMS = [Vm("mail-1", "mail", "host-1", "10.0.0.5", 0, 0, False),
+# With its guest_id, mail-1 gets its block back after a reboot without a probation. A probation would hold the streamed
+# tuples, and those holds would keep the block from the VM's successor for as long as the streams continue.
+MAIL_VMS = [Vm("mail-1", "mail", "host-1", "10.0.0.5", 0, 0, False, has_guest_id=True),
             Vm("mail-2", "mail", "host-2", "10.0.0.6", 0, 0, False)]
 
 
 def build_gateway(name, address, packet_path):
+    overrides = dict(stream_reuse_delay=f"{SHOP_STREAM_REUSE_DELAY}s") if name == "shop" else {}
     return dict(name=name, addresses=[address], block_size=BLOCK_SIZES[name], min_ports_per_vm=BLOCK_SIZES[name],
                 reuse_delay=f"{REUSE_DELAY}s", udp_timeout=f"{IDLE_TIMEOUT}s", icmp_timeout=f"{IDLE_TIMEOUT}s",
                 tcp_transitory_timeout="5s", tcp_established_timeout="20s",
-                flow_log=name in packet_path.logged_gateways)
+                flow_log=name in packet_path.logged_gateways, **overrides)
 
 
 def build_vm(vm):
-    return dict(name=vm.name, gateway=vm.gateway, host=vm.host, address=vm.address, interface=vm.interface)
+    return dict(name=vm.name, gateway=vm.gateway, host=vm.host, address=vm.address, interface=vm.interface,
+                **(dict(guest_id=vm.name) if vm.has_guest_id else {}))
 
 
 def build_idle_vm(gateway, index):

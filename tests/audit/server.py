@@ -12,8 +12,8 @@ import socket
 import struct
 import sys
 
-from audit.payload import (SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, TAG_FORMAT, UNSOLICITED_ADDRESS, Kind, Mode,
-                           encode_payload, find_tag)
+from audit.payload import (ECHO_REPLY_KIND, SECONDARY_PORTS, SERVER_ADDRESS, SERVER_PORT, TAG_FORMAT,
+                           UNSOLICITED_ADDRESS, Kind, Mode, encode_payload, find_tag)
 from audit.region import IDLE_TIMEOUT, REUSE_DELAY
 
 SO_RCVBUFFORCE = 33
@@ -104,21 +104,21 @@ class Server:
         asyncio.get_running_loop().call_later(delay, self.send_late_reply, tag._replace(kind=Kind.LATE_REPLY), send,
                                               size)
 
-    def answer_datagram(self, data, send, endpoint_count):
+    def answer_datagram(self, data, send, endpoint_count, reply_kind):
         if tag := find_request(data):
             # A corrupt request is returned as it is, so that the client reports it.
             is_intact = data == encode_payload(tag, len(data))
-            send(0, encode_payload(tag._replace(kind=Kind.REPLY), len(data)) if is_intact else data)
+            send(0, encode_payload(tag._replace(kind=reply_kind), len(data)) if is_intact else data)
             self.send_extra_packets(tag, send, endpoint_count, len(data))
 
     def handle_udp(self, sockets, data, peer):
-        self.answer_datagram(data, lambda index, payload: sockets[index].sendto(payload, peer), 3)
+        self.answer_datagram(data, lambda index, payload: sockets[index].sendto(payload, peer), 3, Kind.REPLY)
 
     def handle_icmp(self, data, peer):
         message_type, identifier = struct.unpack_from("!B3xH", data, 20)
         if message_type == 8:
             self.answer_datagram(data[28:], lambda index, payload: self.icmp_sockets[index].sendto(
-                build_echo_reply(identifier, payload), peer), 2)
+                build_echo_reply(identifier, payload), peer), 2, ECHO_REPLY_KIND)
 
     def handle_tcp(self, data, peer):
         """Sends unsolicited SYNs, and late duplicates of the segment with which the kernel answers."""

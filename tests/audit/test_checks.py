@@ -335,3 +335,15 @@ def test_icmp_error_is_attributed_to_the_quoted_flow():
     quoted = bytes.fromhex("4500003c 00000000 40110000 0a000005 c6336401 07d01b58 00280000") + encode_payload(tag)
     error = bytes.fromhex("45000058 00000000 40010000 a9fe0101 0a000005 03030000 00000000") + quoted
     assert parse_packet(1, False, error) == Packet(1, False, "udp", SERVER, (PRIVATE_ADDRESS, 2000), tag, is_error=True)
+
+
+@pytest.mark.parametrize("header, expected_kind", [
+    ("45000044 00000000 40010000 0a000005 c6336401 08000000 07d00000", Kind.REQUEST),
+    ("45000044 00000000 40010000 c6336401 0a000005 00000000 07d00000", Kind.REPLY),
+    ("4500003c 000000b9 40010000 c6336401 0a000005", Kind.REPLY),
+    ("45000060 00000000 40010000 c6336401 0a000005 03010000 00000000"
+     "45000044 00000000 40010000 0a000005 c6336401 08000000 07d00000", Kind.REQUEST),
+], ids=["request", "reply", "reply_fragment", "quoted_request"])
+def test_echoed_payload_has_the_kind_of_its_direction(header, expected_kind):
+    data = bytes.fromhex(header) + encode_payload(build_tag(Kind.REQUEST))
+    assert parse_packet(1, False, data).tag == build_tag(expected_kind)
