@@ -23,6 +23,8 @@ inline constexpr uint32_t kMaxExchangeMs = 2000;
 /// In Control::flags of a Held ICMP record: until its hold starts, the agent has a verified flow on
 /// it.
 inline constexpr uint8_t kHasVerifiedEcho = 0x20;
+/// A record's time is rounded down, and is that of the packet's batch, so the hold may start early.
+inline constexpr int32_t kVerifiedEchoMarginMs = 100;
 
 enum class OpenResult : uint8_t {
   /// Translate the packet as `context.flow` says.
@@ -64,7 +66,8 @@ constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_
 inline int32_t rate_tuple(const Flow& flow, const VmState& vm, uint32_t time_ms) {
   const Control control = flow.control;
   const int32_t age_ms = control.get_age_ms(time_ms);
-  if (flow.protocol == IpProtocol::Icmp && (control.flags & kHasVerifiedEcho) != 0 && age_ms < 0) {
+  if (flow.protocol == IpProtocol::Icmp && (control.flags & kHasVerifiedEcho) != 0 &&
+      age_ms < kVerifiedEchoMarginMs) {
     return kUnusable;
   }
   if (flow.protocol == IpProtocol::Tcp || !is_live(control.state) || age_ms < kMinEvictionAgeMs ||

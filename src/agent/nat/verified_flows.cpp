@@ -29,18 +29,30 @@ flow::OpenResult VerifiedFlows::record_request(flow::Context& context, std::uint
     }
     start_flow(*tuple, context);
   }
-  std::erase_if(tuple->requests, [&](const Request& request) {
+  add_request(*tuple, context, digest);
+  return flow::OpenResult::Opened;
+}
+
+bool VerifiedFlows::continue_echo(flow::Context& context, std::uint64_t digest) {
+  Tuple* const tuple = continue_flow(context);
+  if (tuple != nullptr) {
+    add_request(*tuple, context, digest);
+  }
+  return tuple != nullptr;
+}
+
+void VerifiedFlows::add_request(Tuple& tuple, flow::Context& context, std::uint64_t digest) {
+  std::erase_if(tuple.requests, [&](const Request& request) {
     return has_expired(context.key.protocol, request.time_ms);
   });
-  if (tuple->requests.size() == kMaxRequestsPerTuple) {
-    tuple->requests.erase(tuple->requests.begin());
+  if (tuple.requests.size() == kMaxRequestsPerTuple) {
+    tuple.requests.erase(tuple.requests.begin());
   }
-  tuple->requests.push_back(
+  tuple.requests.push_back(
       {digest, context.get_time_ms(), context.key.local_address, context.key.local_port});
-  tuple->flow.control.time_ms = context.get_time_ms();
-  set_state(*tuple, FlowState::Opening);
-  context.flow = tuple->flow;
-  return flow::OpenResult::Opened;
+  tuple.flow.control.time_ms = context.get_time_ms();
+  set_state(tuple, FlowState::Opening);
+  context.flow = tuple.flow;
 }
 
 VerifiedFlows::Tuple* VerifiedFlows::continue_flow(flow::Context& context) {
@@ -52,8 +64,12 @@ VerifiedFlows::Tuple* VerifiedFlows::continue_flow(flow::Context& context) {
   flow::Context held = context;
   held.key = tuple.flow.get_key(kInbound);
   const OwnedRange* const range = ports_.find_range(tuple.flow.lease_id);
-  if (range != nullptr && range->is_open && flow::find_flow<kInbound>(held, tables_.get_state()) &&
-      hold_tuple(held)) {
+  // A ping keeps its tuple as any flow does: in a closed range too, and despite stray packets.
+  const bool is_echo = !context.key.is_dns();
+  if (range != nullptr &&
+      (is_echo ? range->lease->config.state != LeaseState::Withdrawn : range->is_open) &&
+      flow::find_flow<kInbound>(held, tables_.get_state()) &&
+      held.flow.lease_id == tuple.flow.lease_id && hold_tuple(held, is_echo)) {
     return &tuple;
   }
   end_flow(tuple, FlowEvent::Closed);
@@ -76,21 +92,23 @@ VerifiedFlows::Tuple* VerifiedFlows::claim_tuple(flow::Context& context) {
     const flow::Key key = context.flow.get_key(kInbound);
     const auto entry = tuples_.find(key);
     if ((entry == tuples_.end() || !flow::is_live(entry->second.flow.control.state)) &&
-        hold_tuple(context)) {
+        hold_tuple(context, false)) {
       return &tuples_[key];
     }
   }
   return nullptr;
 }
 
-bool VerifiedFlows::hold_tuple(flow::Context& context) const {
+bool VerifiedFlows::hold_tuple(flow::Context& context, bool may_be_foreign) const {
   const flow::VmState& state = tables_.get_state();
   const bool has_record = context.slot != flow::kNoSlot;
   flow::Control control = has_record ? context.flow.control
                                      : flow::Control{.time_ms = context.get_time_ms(),
                                                      .state = FlowState::Held,
                                                      .guest_epoch = state.guest_epoch};
-  if (control.state != FlowState::Held || control.guest_epoch != state.guest_epoch) {
+  if ((control.state != FlowState::Held &&
+       !(may_be_foreign && control.state == FlowState::Foreign)) ||
+      control.guest_epoch != state.guest_epoch) {
     return false;
   }
   control.flags |= context.key.is_dns() ? 0 : flow::kHasVerifiedEcho;

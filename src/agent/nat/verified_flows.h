@@ -24,6 +24,10 @@ class VerifiedFlows {
   /// Records the request in `context`, which admit_flow has accepted. After Opened, `context.flow`
   /// has its translation.
   flow::OpenResult record_request(flow::Context& context, std::uint64_t digest);
+  bool has_flow(const flow::Key& private_key) const { return flows_.contains(private_key); }
+  /// Like record_request, but only on the socket's current tuple, whose probation may have ended.
+  /// Returns false if there is none.
+  bool continue_echo(flow::Context& context, std::uint64_t digest);
   /// Takes a packet for which track_packet has returned Held. Returns true if it answers a request,
   /// and gives `context.flow` the private endpoint of that.
   bool record_reply(flow::Context& context, std::uint64_t digest);
@@ -67,7 +71,8 @@ class VerifiedFlows {
   /// Returns a tuple without a live flow, with a restarted hold, if there is one.
   Tuple* claim_tuple(flow::Context& context);
   /// Restarts the hold of the record in `context.slot`, or adds one for `context.flow`.
-  bool hold_tuple(flow::Context& context) const;
+  bool hold_tuple(flow::Context& context, bool may_be_foreign) const;
+  void add_request(Tuple& tuple, flow::Context& context, std::uint64_t digest);
   /// Returns false if the limit on tuples is reached, and each has a live flow.
   bool make_room();
   void start_flow(Tuple& tuple, const flow::Context& context);

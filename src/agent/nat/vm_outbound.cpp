@@ -119,6 +119,14 @@ bool Vm::handle_special_packet(Packet& packet, const ParsedPacket& parsed,
 flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
                                const ParsedPacket& parsed, bool is_overloaded) {
   const flow::VmState& state = get_state();
+  if (parsed.kind == PacketKind::EchoRequest && verified_flows_.has_flow(context.key) &&
+      !flow::is_destination_denied(state, context.key)) {
+    const std::optional<std::uint64_t> digest =
+        compute_request_digest(kOutbound, packet.get_bytes(), parsed, state.hash_seed);
+    if (digest && verified_flows_.continue_echo(context, *digest)) {
+      return flow::OpenResult::Opened;
+    }
+  }
   flow::OpenResult result = flow::OpenResult::Refused;
   if (is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)) {
     context.refusal_reason = RefusalReason::Overloaded;

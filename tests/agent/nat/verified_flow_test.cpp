@@ -105,6 +105,33 @@ TEST_F(VerifiedFlowTest, EchoKeepsItsTupleWhenTheProbationEnds) {
   EXPECT_FALSE(send_echo(64));
 }
 
+TEST_F(VerifiedFlowTest, RunningPingKeepsItsEndpointUntilItsLeaseEnds) {
+  std::uint16_t sequence = 0;
+  const auto exchange_echo = [&] {
+    const auto request = send_outbound(
+        vm, make_echo_packet({kVmAddress, kServer.address, IcmpType::EchoRequest, 7, ++sequence}));
+    const Endpoint endpoint = parse_valid_packet(request.value()).source;
+    EXPECT_TRUE(send_inbound(make_echo_packet(
+        {kServer.address, endpoint.address, IcmpType::EchoReply, endpoint.port, sequence})));
+    return endpoint;
+  };
+  const Endpoint endpoint = exchange_echo();
+  const Bytes stray_reply =
+      make_echo_packet({kServer.address, endpoint.address, IcmpType::EchoReply, endpoint.port, 0});
+  EXPECT_FALSE(send_inbound(stray_reply));
+  EXPECT_EQ(exchange_echo(), endpoint);
+  grant_blocks(1);
+  for (Duration elapsed{}; elapsed < kProbation + 20s; elapsed += 10s) {
+    ASSERT_EQ(exchange_echo(), endpoint);
+    EXPECT_FALSE(send_inbound(stray_reply));
+    advance_time(10s);
+  }
+  translator->withdraw_lease(lease.id, current_time);
+  advance_time(0s);
+  grant_blocks(1);
+  EXPECT_NE(find_lease(exchange_echo()), lease.id);
+}
+
 TEST_F(VerifiedFlowTest, RefusesWhatIsNoStandardQuery) {
   EXPECT_FALSE(send_datagram(vm, 1, kResolver));
   EXPECT_FALSE(send_query({.flags = 0x28}));
