@@ -211,6 +211,9 @@ void GuestPort::submit_packets(Packets packets, Verdict verdict) {
     case Verdict::Defer:
       copy_packets(packets, deferred_requests_);
       deferral_deadline_ = get_monotonic_time() + kMaxDeferralDuration;
+      if (!device_.has_same_guest()) {
+        handlers_.schedule_request(0s);  // Otherwise only a notification or the poll starts a pass.
+      }
       apply_state();
       break;
     case Verdict::Refuse:
