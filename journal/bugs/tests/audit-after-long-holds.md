@@ -24,4 +24,6 @@ floor with `stream_hold`. In a pool of floors only, a peer that ignores unreacha
 - **A verified ping's tuple passed to the VM's next ping** up to 1 ms before `icmp_timeout`, because record times are rounded down. It now stays reserved for 100 ms longer.
 - **One VM lost all packets for 2 to 4 s**, in 5 of 12 runs on a loaded machine, while its host's other VMs lost none. Its requests were delayed and not dropped, and in the run in which
   the time of the last pass over the interfaces was known, they resumed exactly at the next poll, 5 s later. That fits a `GuestWatch` that was disarmed without a notification. **The trigger
-  was not found**; it hit two clusters at once, as a third replaced a VM. A port that defers requests because its device does not confirm the guest now requests a pass itself.
+  was not found**; it hit two clusters at once, as a third replaced a VM. A port that defers requests because its device does not confirm the guest now requests a pass itself. Sampling the watches afterwards
+  showed three hosts' watches disarmed within 1 ms of each other, and armed again after 60 to 160 ms. One suspect is `watch_veth_peers`, whose key has no namespace.
+  This change has no regression test other than the audit.
