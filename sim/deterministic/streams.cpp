@@ -88,9 +88,8 @@ void Streams::check_holder(const nat::Translator& translator) {
 bool Streams::is_protected(const LostStream& stream) const {
   // The hold counts from the agent's last evidence, which a stall may have kept from later packets.
   constexpr Duration kMargin = 2s;
-  return stream.is_released &&
-         world_.scheduler.get_time() + kMargin <
-             stream.last_delivery_time + world_.stream_reuse_delay;
+  return stream.is_released && world_.scheduler.get_time() + kMargin <
+                                   stream.last_delivery_time + world_.stream_reuse_delay;
 }
 
 void Streams::continue_stream(const TaggedPacket& reply, Duration end_time) {

@@ -266,7 +266,7 @@ Result<const Link*> InterfaceReconciler::find_usable_link(const proto::Vm& vm,
 }
 
 bool InterfaceReconciler::label_accepted_devices(const LinkTable& links) {
-  bool has_labeled_device = false;
+  bool has_changed_labels = false;
   for (auto& [vm_id, state] : vms_) {
     const proto::Vm& vm = *state.vm;
     const Link* link = std::exchange(state.may_label_device, false)
@@ -276,13 +276,15 @@ bool InterfaceReconciler::label_accepted_devices(const LinkTable& links) {
       continue;
     }
     const Link& guest_link = find_guest_link(vm, link->index, links);
-    // This fails if the orchestrator has given the label to another device.
-    has_labeled_device |=
-        make_binding(vm, *link, guest_link).device_id == state.accepted_device_id &&
-        list_guest_labels(*link).empty() && list_guest_labels(guest_link).empty() &&
-        add_alternative_name(guest_link.index, make_guest_label(vm.guest_id()));
+    if (make_binding(vm, *link, guest_link).device_id == state.accepted_device_id &&
+        list_guest_labels(*link).empty() && list_guest_labels(guest_link).empty()) {
+      // This fails if the orchestrator has just given the label to this device or to another one.
+      // Either way `links` is out of date.
+      std::ignore = add_alternative_name(guest_link.index, make_guest_label(vm.guest_id()));
+      has_changed_labels = true;
+    }
   }
-  return has_labeled_device;
+  return has_changed_labels;
 }
 
 Result<LinkTable> InterfaceReconciler::mark_guest_devices(LinkTable links) {

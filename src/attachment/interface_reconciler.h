@@ -137,7 +137,7 @@ class InterfaceReconciler {
   void update_underlay_links(const LinkTable& links);
   /// Like find_vm_link, but refuses a link of the underlay, which has the inbound program.
   Result<const Link*> find_usable_link(const proto::Vm& vm, const LinkTable& links) const;
-  /// Returns whether it has labeled a device.
+  /// Returns whether the labels in `links` may be out of date now.
   bool label_accepted_devices(const LinkTable& links);
   /// Tags and watches the guests' devices. Returns the links as they are afterward.
   Result<LinkTable> mark_guest_devices(LinkTable links);

@@ -92,7 +92,12 @@ Status label_guest_device(std::string_view guest_id, const std::string& device_n
   if (previous_link != nullptr) {
     BLOCKNAT_RETURN_IF_ERROR(remove_label(*previous_link, label, links));
   }
-  BLOCKNAT_RETURN_IF_ERROR(add_alternative_name(link->index, label));
+  if (const Status status = add_alternative_name(link->index, label); !status) {
+    // The agent gives a VM's first label to its device too.
+    BLOCKNAT_ASSIGN_OR_RETURN(current_links, LinkTable::query());
+    const Link* labeled_link = current_links.find_by_name(label);
+    return labeled_link != nullptr && labeled_link->index == link->index ? Status() : status;
+  }
   return disarm_watch(*link, links);  // Another command may have removed its previous label.
 }
 
