@@ -27,3 +27,11 @@ floor with `stream_hold`. In a pool of floors only, a peer that ignores unreacha
   was not found**; it hit two clusters at once, as a third replaced a VM. A port that defers requests because its device does not confirm the guest now requests a pass itself. Sampling the watches afterwards
   showed three hosts' watches disarmed within 1 ms of each other, and armed again after 60 to 160 ms. One suspect is `watch_veth_peers`, whose key has no namespace.
   This change has no regression test other than the audit.
+
+## Open
+
+Four of the extended runs were tried once. Two failed, both with stalls for over a quarter of their time, and neither with a wrong delivery:
+
+- `streams_after_second_revocation-off`: pings changed their ports, and one tuple had overlapping bindings of two pings of one VM. That schedule reloads the
+  agent after a probation has begun, which probably explains both.
+- `streams_during_flooded_probation-on`: 20 of 144 replies beside the flood were lost. The cause is unknown.
