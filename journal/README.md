@@ -86,3 +86,10 @@ The reasons for the design, including what failed. A file describes the system a
 - [Local clusters](decisions/local-cluster.md): side by side, and nothing is left behind.
 - [Checking every packet](decisions/stand-in-checker.md): each packet carries its flow's identity.
 - [The simulator on devices](decisions/simulator-on-devices.md): how kernel time is charged to the right node.
+
+## Narrower cases
+
+The notes on these fixed bugs describe narrower cases that remain, and that have no test.
+
+W02, W31, W34, O12, H06, H08, H15, R01, R04, N03, N04, N08, N09, N15, N16, N20, N22, N23, N47, N54, N56, N68, N96, N98, N121, N128,
+N137, N147, N150, N154, N156, N161, N169, N173, N181 to N184, N198, N200, N204, N215 to N218, N228, N231.

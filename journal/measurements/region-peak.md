@@ -129,3 +129,13 @@ One machine sustained only 1.75 million connections/s, and 260,000 in the overlo
 374,000 before the probation work. Three alternating runs of 0d7db0b and a102ed5 on another machine showed no
 difference: both carried 2.26 million, and 384,000-425,000 against 383,000-467,000 in overload. The TAP comparison with
 nftables had likewise fallen from 1.9x to 1.6x on its machine, and alternating runs gave 1.7x to 1.9x for both commits.
+
+## Longer runs of release 0.1.0
+
+These have not been repeated with a later version.
+
+| Command | Result |
+| --- | --- |
+| `blocknat sim run scenarios/region/peak.yaml --hosts-per-process 300` | 1,509,938 connections/s with 25.4 million live and about 499,000 leases, at 148,000 per NAT core and a set-up p99 of 4.2 ms |
+| The same with `--rate-scale 1.5` | The agents saturate at 2.1 million connections/s and refuse the rest |
+| `bench/region/sweep.py --scenario scenarios/region/overload.yaml` | One agent process that is offered 901,000 connections/s establishes 216,000 to 457,000 and [refuses](../../src/agent/README.md#failure-detection) the rest. No flow breaks. |

@@ -45,4 +45,5 @@ percentiles, instead. The start was not split by host.
 **Next.** The machines are busy, so give each less to do: the translator's instructions, cache misses and sweeps first. Then give the agents the
 idle cores, and find the queue that drops SYNs.
 
-**What the fixes cost.** 5% of the rate, which is below 0.2.0's range, and 70% more leases.
+**What the fixes cost.** 5% of the rate, which is below 0.2.0's range, and 70% more leases. The leases came from the port choice, which has since been
+[bounded](../decisions/port-choice.md); the full size has not been run again.

@@ -35,3 +35,6 @@ Four of the extended runs were tried once. Two failed, both with stalls for over
 - `streams_after_second_revocation-off`: pings changed their ports, and one tuple had overlapping bindings of two pings of one VM. That schedule reloads the
   agent after a probation has begun, which probably explains both.
 - `streams_during_flooded_probation-on`: 20 of 144 replies beside the flood were lost. The cause is unknown.
+
+**Open.** N351 is the disarmed watch, and N352 the refusal inside a floor. N314, a tester's find, is an ICMP stream in both directions that stops as a loss begins: it
+looks like a finished ping, and 19 of 62 reached another VM in one run.
