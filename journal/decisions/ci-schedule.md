@@ -16,3 +16,20 @@ each run's order depend on the last.
 **Tests that could not fail.** A known race passed whether or not it occurred; it now fails the run unless it occurs in ten attempts. The audit subtracted
 stalls without a bound; a run that is stalled for over a quarter of its time is now inconclusive, which fails. Without root, CI skipped every cluster test; it now
 refuses to run.
+
+**Measured,** once, on 32 cores, with half of clang-tidy's results cached and other load during the first 7 minutes:
+
+| Stage | Seconds |
+| --- | --- |
+| Build | 44 |
+| Exclusive tests | 327 |
+| Beside them: sanitizer build, lint, fuzzers, models | 148, 296, 65, 116 |
+| Unit tests | 85 |
+| Process tests | 859, until a hung test was ended |
+
+The target of 18 minutes is missed. The exclusive and the process tests alone take that long, and they cannot overlap.
+
+**The systemd tests are a separate stage.** In that run, all four CPUs of the emulated Linux 6.1 locked up as the agent started, after several runs that had passed. The
+suspect is QEMU 7.2's multi-threaded emulation of the kernel's code patching for tracepoints. That is not confirmed, and a fault of the agent is not excluded. Try `-smp 1` first.
+
+**One test had a race of its own.** It paused an idle agent for 1.5 s and expected a stall, which counts from the agent's next deadline, up to 1 s later. It now pauses for 3 s.

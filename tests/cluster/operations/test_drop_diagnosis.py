@@ -51,7 +51,8 @@ def test_overflow_of_a_queue_is_attributed_to_its_vm(create_cluster):
     for _ in range(30000):
         with contextlib.suppress(BlockingIOError):
             client.sendto(bytes(1000), socket.MSG_DONTWAIT, (SERVER_ADDRESS, 9))
-    time.sleep(1.5)  # After a stall of 1 s, the agent discards its queues.
+    # The agent discards its queues if it is 1 s late for a deadline, and an idle one has a deadline each second.
+    time.sleep(3)
     cluster.run_cli("dev", "resume", "host-0")
 
     assert wait_until(lambda: list_findings(cluster, "vm-0").get("interface_overload"))["severity"] == "error"
