@@ -1,0 +1,78 @@
+#pragma once
+
+// Translates a border's tunnel packet, and sends it to the VM that has its flow.
+
+#include "fastpath/bpf/control_frames.h"
+#include "fastpath/bpf/packet_input.h"
+#include "fastpath/bpf/stale_peer.h"
+
+BLOCKNAT_SHARED_MAP(lease_owners, uint64_t, blocknat::fastpath::LeaseOwners);
+
+namespace blocknat::fastpath {
+
+// NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
+BLOCKNAT_BPF_FUNCTION int track_inbound(flow::Context* context) {
+  const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
+  return static_cast<int>(vm != nullptr ? flow::track_packet<Direction::Inbound>(*context, *vm)
+                                        : flow::Verdict::Contended);
+}
+
+/// The result of handle_reply if the VM has no flow for the packet. It is no verdict of a tc
+/// program.
+inline constexpr int kNoFlow = -3;
+
+/// Handles a tunnel data frame for one owner of its lease.
+inline int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32_t vm_index,
+                        PacketState& state) {
+  const VmPort* port = load_port(vm_index, state);
+  flow::VmState* vm = port != nullptr ? find_attached_vm(*port, state) : nullptr;
+  if (vm == nullptr) {
+    return kNoFlow;
+  }
+  if (const uint64_t deadline_ns = flow::load_shared(port->reply_deadline_ns);
+      deadline_ns != 0 && state.context.time_ns >= deadline_ns) {
+    return kNoFlow;
+  }
+  if (const flow::PacketCheck check =
+          flow::check_router_limits(BufferPacket{buffer, state}, state.interface.max_packet_size);
+      check != flow::PacketCheck::Passed) {
+    return handle_failed_check(check);
+  }
+  if (const auto verdict = static_cast<flow::Verdict>(track_inbound(&state.context));
+      verdict != flow::Verdict::Forward) {
+    if (verdict == flow::Verdict::NoFlow) {
+      return kNoFlow;
+    }
+    const auto action = verdict == flow::Verdict::StaleConnection && is_daemon_dead(settings, state)
+                            ? static_cast<StalePeerAction>(choose_stale_peer_action(&state.context))
+                            : StalePeerAction::Pass;
+    if (action != StalePeerAction::Deliver) {
+      return action == StalePeerAction::Reset ? reset_stale_peer(&buffer)
+                                              : pass_to_daemon(SlowPathReason::FlowMismatch);
+    }
+  }
+  if (!is_port_unchanged(*port, state)) {
+    return handle_changed_port(state);
+  }
+  if (!rewrite_packet<Direction::Inbound>(buffer, state, settings.max_segment_size) ||
+      !decapsulate(buffer)) {
+    return drop_packet();
+  }
+  count_forwarded_packet<Direction::Inbound>(buffer, state, *vm);
+  return send_to_vm(buffer, state.interface);
+}
+
+/// Handles a packet from the underlay that is no single data frame.
+inline int handle_control_datagram(__sk_buff& buffer, AgentSettings& settings) {
+  ControlDatagram* datagram = find_control_datagram(buffer, settings);
+  if (datagram == nullptr || !is_border(settings, datagram->ip.source)) {
+    return kContinue;
+  }
+  if (datagram->control.kind == tunnel::FrameKind::BorderNotice) {
+    apply_border_notice(settings, datagram->control, read_clock());
+    return kContinue;
+  }
+  return is_kernel_echo(*datagram) ? return_to_sender(buffer, *datagram) : kContinue;
+}
+
+}  // namespace blocknat::fastpath

@@ -1,0 +1,60 @@
+#pragma once
+
+// Reads a packet's headers for the flow code, and counts the packet once it is translated.
+
+#include "fastpath/bpf/agent_access.h"
+#include "fastpath/bpf/packet_rewrite.h"
+
+namespace blocknat::fastpath {
+
+/// Fills in the inputs of the flow code. Returns false unless find_transport_packet accepts the
+/// packet.
+template <Direction PacketDirection>
+bool read_packet(__sk_buff& buffer, PacketState& state) {
+  constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
+  const PacketHeaders* packet =
+      find_transport_packet(buffer, kOffset, PacketDirection == Direction::Outbound);
+  if (packet == nullptr) {
+    return false;
+  }
+  const Ipv4Header& ip = packet->ip;
+  const UdpHeader& ports = packet->udp;
+  flow::Context& context = state.context;
+  context.key = PacketDirection == Direction::Outbound
+                    ? flow::Key{ip.source.get(), ip.destination.get(), ports.source_port.get(),
+                                ports.destination_port.get(), ip.protocol}
+                    : flow::Key{ip.destination.get(), ip.source.get(), ports.destination_port.get(),
+                                ports.source_port.get(), ip.protocol};
+  context.time_ns = read_clock();
+  context.segment = {};
+  context.options = {};
+  state.length = ip.total_length.get();
+  state.ttl = ip.ttl;
+  state.has_dont_fragment = ip.has_dont_fragment();
+  state.transport_header_length = sizeof(UdpHeader);
+  state.has_tcp_header = false;
+  context.query_id = 0;
+  if (context.key.is_dns() && state.length >= kMinPacketSize + sizeof context.query_id) {
+    return call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kOffset + kMinPacketSize,
+                                                &context.query_id, sizeof context.query_id) == 0;
+  }
+  packet = ip.protocol == IpProtocol::Tcp ? find_header<PacketHeaders>(buffer, kOffset) : nullptr;
+  if (packet == nullptr) {
+    return true;
+  }
+  context.segment = read_tcp_segment(packet->tcp, state.length - sizeof(Ipv4Header));
+  state.transport_header_length = packet->tcp.get_header_length();
+  return !flow::needs_tcp_options(context.segment.flags) ||
+         load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
+}
+
+template <Direction PacketDirection>
+void count_forwarded_packet(const __sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
+  const uint32_t segment_count = static_cast<const volatile __sk_buff&>(buffer).gso_segs;
+  count_packet(PacketDirection == Direction::Outbound ? &Counters::outbound : &Counters::inbound,
+               state.length);
+  flow::count_traffic(vm, PacketDirection, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>(),
+                      segment_count + (segment_count == 0 ? 1 : 0), state.length);
+}
+
+}  // namespace blocknat::fastpath
