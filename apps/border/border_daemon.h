@@ -5,9 +5,11 @@
 
 #include "apps/border/options.h"
 #include "border/border_core.h"
+#include "border/paths/uplink_monitor.h"
 #include "border_runtime/bird_monitor.h"
 #include "border_runtime/drop_reporter.h"
 #include "border_runtime/gossip_transport.h"
+#include "border_runtime/marker_file.h"
 #include "border_runtime/path_prober.h"
 #include "border_runtime/state_writer.h"
 #include "border_runtime/worker.h"
@@ -62,6 +64,10 @@ class BorderDaemon final : private BorderOutputs {
   std::unique_ptr<fastpath::BorderFastPath> fast_path_;
   BorderCore core_;
   StateWriter state_writer_;
+  /// UplinkMonitor::has_had_steady_traffic.
+  MarkerFile steady_traffic_file_;
+  /// UplinkMonitor::expects_outage.
+  MarkerFile uplink_outage_file_;
   /// Null with stand-in routers.
   std::unique_ptr<TunServices> tun_services_;
   std::vector<std::unique_ptr<Worker>> workers_;
@@ -81,6 +87,9 @@ class BorderDaemon final : private BorderOutputs {
   MonotonicTime next_check_time_;
   std::uint64_t inbound_packet_count_ = 0;
   MonotonicTime last_inbound_time_;
+  UplinkMonitor uplink_monitor_;
+  /// The calls of update_idle_state before which the kernel had forwarded an internet packet.
+  std::uint64_t kernel_internet_count_ = 0;
   BorderCondition condition_ = BorderCondition::CatchingUp;
   link::HelloState routing_state_ = link::HelloState::Down;
   bool is_shutting_down_ = false;

@@ -230,15 +230,11 @@ groups:
         annotations:
           summary: The router does not return the address probes of {{ $value }} hosts.
       - alert: BlocknatUplinkOutage
-        expr: >-
-          sum(rate(blocknat_border_packets_total{direction="inbound"}[2m]))
-          + (sum(rate(blocknat_fast_path_packets_total{direction="inbound"}[2m])) or vector(0)) == 0
-          and sum(rate(blocknat_border_packets_total{direction="outbound"}[2m]))
-          + (sum(rate(blocknat_fast_path_packets_total{direction="outbound"}[2m])) or vector(0)) > 1
+        expr: max(blocknat_agent_uplink_outage_suspected) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: Packets leave, but no border forwards a reply.
+          summary: No border receives packets from the internet, so UDP and ICMP holds wait.
 
       - record: instance:blocknat_kernel_packets:rate5m
         expr: >-

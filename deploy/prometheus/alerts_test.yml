@@ -117,8 +117,7 @@ tests:
     input_series:
       - {series: 'blocknat_cluster_has_leader', values: 1+0x20}
       - {series: 'blocknat_border_condition{condition="healthy"}', values: 1+0x20}
-      - {series: 'blocknat_border_packets_total{direction="inbound"}', values: 0+600x3 1800+0x5 2400+600x9}
-      - {series: 'blocknat_border_packets_total{direction="outbound"}', values: 0+600x19}
+      - {series: 'blocknat_agent_uplink_outage_suspected', values: 0+0x3 1+0x5 0+0x9}
     promql_expr_test:
       - {expr: *all_alerts, eval_time: 8m, exp_samples: [{labels: '{alertname="BlocknatUplinkOutage"}', value: 1}]}
       - {expr: *all_alerts, eval_time: 12m, exp_samples: []}

@@ -80,7 +80,7 @@ of 40 neighbours, was refused. Nor was any flow in `crawler` (120,032), `tenant-
 
 ## Deleted monitors
 
-`PartialLossMonitor`, `ReplyPathMonitor`, `UplinkMonitor`, `RecentDrops` and padded probes are gone, about 2,600 lines with their tests. A host now sends
+`PartialLossMonitor`, `RecentDrops` and padded probes are gone. A host now sends
 one probe per address in 5 s, whatever the number of borders. `ReplyLossTracker` owns the rest, which other promises need:
 
 | Kept | For |
@@ -90,5 +90,12 @@ one probe per address in 5 s, whatever the number of borders. `ReplyLossTracker`
 | Overflows and flood limits of the tunnel socket | Probations. They need no probe. |
 
 The cost: a peer that no VM has ever heard as a stream, because its path was dead from the start, is no longer covered by a sample of probes (N341).
-Nor is a stream too young to be reported when its host dies: with a reboot and a total outage throughout the probation, 40 of 65
-streams that were heard for under 1 s reached another VM, and 0 of 85 on 0.2.0. With a loss that probes do not notice, 57 of 61 did.
+
+**Deleting `UplinkMonitor` and `ReplyPathMonitor` too was a mistake (N303), and they are back.** Their tests passed without them only because each
+test's VM had heard its stream, and had lived to report it. A stream that is too young to be reported when its host dies has only its
+block's probation. With a reboot and an outage beyond the router throughout the probation, 40 of 65 streams that were heard for under
+1 s reached another VM, against 0 of 85 on 0.2.0. The two monitors send no probe while all borders work. With a loss that no probe notices, 0.2.0
+misdelivered 57 of 61, and that case remains.
+
+Rejected instead of restoring them: letting a probation advance only while internet packets arrive. A region whose only traffic is the
+UDP that the probation refuses would never end it.

@@ -421,8 +421,18 @@ void HostAgent::maintain_direct_egress(MonotonicTime current_time) {
   const bool is_direct = is_registered() && view_.get_config().settings().direct_egress() &&
                          has_feature(view_.get_enabled_features(), Feature::DirectEgress);
   if (is_direct && !translator_.is_ending_flows()) {
-    services_.borders.request_egress_permit(egress_.make_request(
-        probe_.host_id, probe_.revision, environment.query_boot_time(current_time)));
+    tunnel::EgressRequest request = egress_.make_request(probe_.host_id, probe_.revision,
+                                                         environment.query_boot_time(current_time));
+    // Only the VMs' own counters include the packets of the fast path.
+    std::uint64_t sent_count = 0;
+    std::uint64_t received_count = 0;
+    for (const nat::VmStatus& vm : translator_.list_vms()) {
+      sent_count += vm.outbound_packets;
+      received_count += vm.inbound_packets;
+    }
+    request.unanswered_count =
+        egress_.take_unanswered_count(sent_count, received_count, current_time);
+    services_.borders.request_egress_permit(request);
   }
   const std::size_t old_rejected_count = egress_.count_rejected_addresses();
   egress_.probe_addresses(

@@ -13,7 +13,8 @@ void ReplyLossTracker::handle_heartbeat(HostId host_id, const proto::HostConfig&
                                       .addresses = addresses,
                                       .reuse_delay = Duration::max(),
                                       .can_probe = borders_.can_probe_addresses(),
-                                      .reply_count = reply_count};
+                                      .reply_count = reply_count,
+                                      .are_uplinks_idle = borders_.are_uplinks_idle()};
   for (const proto::GatewayConfig& gateway : config.gateways()) {
     heartbeat.reuse_delay =
         std::min<Duration>({heartbeat.reuse_delay, gateway.gateway().reuse_delay_ms() * 1ms,
@@ -29,10 +30,33 @@ void ReplyLossTracker::handle_heartbeat(HostId host_id, const proto::HostConfig&
   if (addresses_.is_filtered()) {
     translator_.record_inbound_loss(AddressMonitor::kMaxProbeInterval, current_time);
   }
+  check_reply_paths(host_id, heartbeat.reuse_delay, current_time);
+}
+
+void ReplyLossTracker::check_reply_paths(HostId host_id, Duration reuse_delay,
+                                         MonotonicTime current_time) {
+  const ReplyPathMonitor::Actions actions = reply_paths_.handle_heartbeat(
+      {.host_id = host_id,
+       .address = borders_.is_congested() ? std::nullopt : addresses_.find_reachable_address(),
+       .can_probe = !addresses_.is_unverified(),
+       .reuse_delay = reuse_delay,
+       .border_count = borders_.get_border_count(),
+       .failure_time = borders_.find_failure_time(),
+       .failure_count = borders_.get_failure_count(),
+       .are_uplinks_idle = borders_.are_uplinks_idle(),
+       .suspects_uplink_outage = borders_.suspects_uplink_outage()},
+      current_time);
+  for (const tunnel::AddressProbe& probe : actions.probes) {
+    borders_.send_address_probe(probe);
+  }
+  if (actions.loss_duration > 0s) {
+    translator_.record_inbound_loss(actions.loss_duration, current_time);
+  }
 }
 
 bool ReplyLossTracker::handle_probe_answer(Ipv4Address source, const tunnel::AddressProbe& probe,
                                            MonotonicTime current_time) {
+  reply_paths_.handle_answer(probe);
   const bool had_answer = addresses_.has_answer();
   if (!addresses_.handle_answer(probe)) {
     return false;

@@ -7,6 +7,8 @@
 #include "agent/overload/flood_limiter.h"
 #include "agent/paths/address_monitor.h"
 #include "agent/paths/border_monitor.h"
+#include "agent/paths/reply_path_monitor.h"
+#include "base/hash.h"
 
 namespace blocknat::agent {
 
@@ -15,14 +17,18 @@ namespace blocknat::agent {
 ///
 /// A stream that its VM has heard has a long hold, and does not depend on this. It serves the idle
 /// timeouts, so that an outage resets no connection (P4), and the peers that no VM has heard as a
-/// stream. It reports only loss that is certain, and misses loss on some paths or beyond the
-/// router.
+/// stream, or whose holder died before it reported them. It misses loss that concerns only some
+/// paths, packet sizes or peers.
 class ReplyLossTracker {
  public:
   /// `seed` is secret.
   ReplyLossTracker(nat::Translator& translator, BorderMonitor& borders,
                    const LeaseReconciler& leases, std::uint64_t seed)
-      : translator_(translator), borders_(borders), leases_(leases), addresses_(seed) {}
+      : translator_(translator),
+        borders_(borders),
+        leases_(leases),
+        addresses_(seed),
+        reply_paths_(mix_bits(seed)) {}
 
   /// Call it about once a second. `reply_count` is a total of the replies that VMs have received.
   void handle_heartbeat(HostId host_id, const proto::HostConfig& config, std::uint64_t reply_count,
@@ -50,6 +56,8 @@ class ReplyLossTracker {
  private:
   /// A border that lacks a lease drops its packets.
   void check_unrouted_leases(MonotonicTime current_time);
+  /// The router still uses a failed border, or nothing arrives from beyond the router.
+  void check_reply_paths(HostId host_id, Duration reuse_delay, MonotonicTime current_time);
   /// Returns the addresses of the leases that are committed and that the translator has. Borders
   /// drop the packets of other leases, so no outage can hide a reply to those: the holds on the
   /// remaining addresses are set to run without probes.
@@ -59,6 +67,7 @@ class ReplyLossTracker {
   BorderMonitor& borders_;
   const LeaseReconciler& leases_;
   AddressMonitor addresses_;
+  ReplyPathMonitor reply_paths_;
   bool are_borders_reachable_ = true;
   /// The leases that a border lacked at the last heartbeat, and that heartbeat's time.
   std::set<LeaseId> unrouted_lease_ids_;

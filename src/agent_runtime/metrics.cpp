@@ -199,6 +199,9 @@ void collect_failure_metrics(const AgentCore& core, MetricsWriter& metrics) {
   metrics.add_gauge("blocknat_agent_addresses_unverified",
                     "1 if the borders or the router loop no address probes at all.",
                     is_unverified ? 1 : 0);
+  metrics.add_gauge("blocknat_agent_uplink_outage_suspected",
+                    "1 while holds wait because no border receives packets from the internet.",
+                    core.get_borders().suspects_uplink_outage() ? 1 : 0);
   metrics.add_counter("blocknat_agent_reports_total", "Reports sent to controllers.",
                       sum_host_counters(core, &HostCounters::sent_reports));
   metrics.add_counter("blocknat_agent_controller_switches_total",

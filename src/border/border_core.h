@@ -46,6 +46,12 @@ class BorderCore {
   void set_uplink_up(bool is_up, MonotonicTime current_time);
   /// Reports what the PathMonitor concludes: Healthy, Lossy or HostsUnreachable.
   void set_path_condition(BorderCondition condition, MonotonicTime current_time);
+  /// These exchange the times of the last packets from the internet with the peers. See
+  /// UplinkMonitor.
+  void set_internet_reception_time(MonotonicTime time) {
+    gossip_.set_internet_reception_time(time);
+  }
+  MonotonicTime get_peer_reception_time() const { return gossip_.get_peer_reception_time(); }
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
 

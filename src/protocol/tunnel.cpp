@@ -10,8 +10,12 @@ constexpr std::uint32_t kForwardingFlag = 1;
 constexpr std::uint32_t kPrefersOthersFlag = 2;
 constexpr std::uint32_t kLoopsAddressProbesFlag = 4;
 constexpr std::uint32_t kDrainedFlag = 8;
-/// Release 0.2.0 also uses the flags 16, 32, 128, 256 and 512, and the high half.
+constexpr std::uint32_t kUplinkIdleFlag = 16;
+constexpr std::uint32_t kUplinkOutageFlag = 32;
 constexpr std::uint32_t kLacksRouterHopFlag = 64;
+/// Release 0.2.0 also uses the flags 128, 256 and 512, and the high half in an AddressProbe.
+/// The UplinkHistory of a ProbeReply or an UplinkReport has the two highest bits.
+constexpr std::uint32_t kUplinkHistoryShift = 30;
 
 /// The layout of every control frame.
 struct ControlFrame {
@@ -25,7 +29,7 @@ struct ControlFrame {
   /// BorderMember, or a token.
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
-  /// address in an AddressProbe or EgressPermit, a witness clock,
+  /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
   /// the count and port of a BorderMember, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
   /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash.
@@ -34,6 +38,9 @@ struct ControlFrame {
   boost::endian::big_uint64_t revision_sequence = 0;
 
   LogPosition get_revision() const { return {revision_epoch, revision_sequence}; }
+  UplinkHistory get_uplink_history() const {
+    return static_cast<UplinkHistory>(flags >> kUplinkHistoryShift);
+  }
 };
 static_assert(sizeof(ControlFrame) == kControlFrameSize);
 
@@ -42,6 +49,10 @@ void append_frame(Bundler& bundler, Endpoint destination, LogPosition revision,
   frame.revision_epoch = revision.epoch;
   frame.revision_sequence = revision.sequence;
   std::memcpy(bundler.append(destination, sizeof frame), &frame, sizeof frame);
+}
+
+std::uint32_t to_flags(UplinkHistory history) {
+  return static_cast<std::uint32_t>(history) << kUplinkHistoryShift;
 }
 
 ControlFrame load_frame(std::span<const std::uint8_t> bytes) {
@@ -71,7 +82,10 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
        .flags = (reply.is_forwarding ? kForwardingFlag : 0) |
                 (reply.prefers_others ? kPrefersOthersFlag : 0) |
                 (reply.loops_address_probes ? kLoopsAddressProbesFlag : 0) |
-                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0)});
+                (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
+                (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
+                (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) |
+                to_flags(reply.uplink_history)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -150,7 +164,8 @@ void append_control(Bundler& bundler, Endpoint destination, const EgressRequest&
   append_frame(bundler, destination, request.revision,
                {.kind = FrameKind::EgressRequest,
                 .host_id = request.host_id.get_value(),
-                .identifier = request.token});
+                .identifier = request.token,
+                .argument = request.unanswered_count});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit) {
@@ -159,6 +174,13 @@ void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& 
                 .host_id = permit.host_id.get_value(),
                 .identifier = permit.token,
                 .argument = permit.probe_destination.get_value()});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::UplinkReport,
+                .host_id = report.host_id.get_value(),
+                .flags = to_flags(report.history)});
 }
 
 Probe Frame::get_probe() const {
@@ -180,7 +202,10 @@ ProbeReply Frame::get_probe_reply() const {
           .revision = frame.get_revision(),
           .loops_address_probes = (frame.flags & kLoopsAddressProbesFlag) != 0,
           .membership_digest = static_cast<std::uint32_t>(frame.identifier >> 32U),
-          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0};
+          .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
+          .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
+          .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
+          .uplink_history = frame.get_uplink_history()};
 }
 
 Fenced Frame::get_fenced() const {
@@ -237,12 +262,16 @@ BorderMember Frame::get_border_member() const {
 
 EgressRequest Frame::get_egress_request() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(), frame.identifier, frame.get_revision()};
+  return {get_host_id(), frame.identifier, frame.get_revision(), frame.argument};
 }
 
 EgressPermit Frame::get_egress_permit() const {
   const ControlFrame frame = load_frame(bytes_);
   return {get_host_id(), frame.identifier, Ipv4Address(frame.argument)};
+}
+
+UplinkReport Frame::get_uplink_report() const {
+  return {get_host_id(), load_frame(bytes_).get_uplink_history()};
 }
 
 std::size_t FrameReader::get_control_frame_size() const {
@@ -251,7 +280,7 @@ std::size_t FrameReader::get_control_frame_size() const {
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   const bool is_valid = header.is_valid() && header.kind >= FrameKind::Probe &&
-                        header.kind <= FrameKind::EgressPermit;
+                        header.kind <= FrameKind::UplinkReport;
   return is_valid ? kControlFrameSize : 0;
 }
 

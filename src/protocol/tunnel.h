@@ -29,8 +29,27 @@ struct Probe {
   bool operator==(const Probe&) const = default;
 };
 
+/// What a border knows of earlier packets from the internet (S10). The first three are ordered by
+/// the strength of their evidence.
+enum class UplinkHistory : std::uint8_t {
+  NoSteadyTraffic,
+  SteadyTraffic,
+  /// Steady traffic has stopped arriving, although packets left.
+  Outage,
+  /// The border may have lost it with its disk, and requests an UplinkReport.
+  Unknown,
+};
+
+/// Agent to border: returns what the borders said before the receiver started.
+struct UplinkReport {
+  HostId host_id;
+  UplinkHistory history = UplinkHistory::NoSteadyTraffic;
+};
+
 /// Border to agent.
 struct ProbeReply {
+  static constexpr Duration kUplinkIdleDelay = 3s;
+
   HostId host_id;
   BorderId border_id;
   /// Copied from the probe.
@@ -45,8 +64,13 @@ struct ProbeReply {
   bool loops_address_probes = false;
   /// See state/membership_digest.h. 0 if the border answers no MembershipQuery.
   std::uint32_t membership_digest = 0;
+  /// No packet from the internet has reached the border for kUplinkIdleDelay.
+  bool is_uplink_idle = false;
+  /// Before that they arrived steadily, and the border has kept sending.
+  bool suspects_uplink_outage = false;
   /// Address probes are on, but the border has no Ethernet next hop to which it could send them.
   bool lacks_router_hop = false;
+  UplinkHistory uplink_history = UplinkHistory::NoSteadyTraffic;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -161,6 +185,9 @@ struct EgressRequest {
   std::uint64_t token = 0;
   /// The host sends on no lease that was revoked at or before this revision.
   LogPosition revision;
+  /// How many more packets the host has sent than received since its last request. The borders do
+  /// not see direct packets, and need this to detect an outage beyond the router (S10).
+  std::uint32_t unanswered_count = 0;
 
   bool operator==(const EgressRequest&) const = default;
 };
@@ -204,6 +231,7 @@ void append_control(Bundler& bundler, Endpoint destination, const MembershipQuer
 void append_control(Bundler& bundler, Endpoint destination, const BorderMember& member);
 void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request);
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit);
+void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -233,6 +261,7 @@ class Frame {
   BorderMember get_border_member() const;
   EgressRequest get_egress_request() const;
   EgressPermit get_egress_permit() const;
+  UplinkReport get_uplink_report() const;
 
  private:
   const DataHeader& get_header() const {

@@ -27,7 +27,7 @@ enum class FrameKind : uint8_t {
   BorderMember = 0x8c,
   EgressRequest = 0x8d,
   EgressPermit = 0x8e,
-  // Release 0.2.0 uses 0x8f.
+  UplinkReport = 0x8f,
 };
 
 /// Geneve header (RFC 8926) and its one option, followed on the wire by an IPv4 packet.

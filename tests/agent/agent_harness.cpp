@@ -198,6 +198,8 @@ void AgentHarness::send_datagrams(std::span<const Datagram> datagrams) {
         pending_probes_.emplace(current_time + probe_delay, std::pair(datagram.peer, last_probe));
       } else if (frame.get_kind() == tunnel::FrameKind::AddressProbe) {
         pending_address_probes_.push_back(frame.get_address_probe());
+      } else if (frame.get_kind() == tunnel::FrameKind::UplinkReport) {
+        reported_uplink_histories.push_back(frame.get_uplink_report().history);
       } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {
         witness_reply_ = frame.get_witness_reply();
       } else if (frame.get_kind() == tunnel::FrameKind::PathCheck) {

@@ -93,6 +93,7 @@ class AgentHarness : public StubEnvironment, public DatagramSink {
   std::vector<Ipv4Address> path_checks;
   /// The border to which each of `path_checks` was sent.
   std::vector<Endpoint> path_check_destinations;
+  std::vector<tunnel::UplinkHistory> reported_uplink_histories;
   int controller_switch_count = 0;
   int discard_count = 0;
   int checkpoint_count = 0;

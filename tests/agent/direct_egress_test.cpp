@@ -39,6 +39,14 @@ class DirectEgressTest : public testing::Test {
   MonotonicTime current_time;
 };
 
+TEST_F(DirectEgressTest, ReportsOnlyRecentPacketsBeyondThoseReceived) {
+  EXPECT_EQ(egress.take_unanswered_count(1000, 100, current_time += 1s), 0U);
+  EXPECT_EQ(egress.take_unanswered_count(1300, 200, current_time += 1s), 200U);
+  EXPECT_EQ(egress.take_unanswered_count(1400, 900, current_time += 1s), 0U);
+  EXPECT_EQ(egress.take_unanswered_count(1400, 100, current_time += 1s), 0U);
+  EXPECT_EQ(egress.take_unanswered_count(2000, 100, current_time += 5s), 0U);
+}
+
 TEST_F(DirectEgressTest, PermitRunsFromItsOwnRequest) {
   const std::uint64_t late_token = egress.make_request(kHostId, {}, 11s).token;
   const std::uint64_t token = egress.make_request(kHostId, {}, 20s).token;

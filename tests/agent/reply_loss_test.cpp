@@ -8,6 +8,7 @@ namespace blocknat::agent {
 namespace {
 
 constexpr Duration kHoldDuration = 15s;
+constexpr Endpoint kFailedBorder = get_border_endpoint(5);
 constexpr Endpoint kLaggingBorder = get_border_endpoint(5);
 
 class ReplyLossTest : public testing::Test, public AgentHarness {
@@ -121,6 +122,82 @@ TEST_F(ReplyLossTest, HoldWaitsWhileTheBordersHaveNoNextHopForProbes) {
   start_with_flow();
   advance_time(600s);
   EXPECT_TRUE(has_record());
+}
+
+TEST_F(ReplyLossTest, HoldWaitsUntilTheRouterHasWithdrawnASilentBorder) {
+  start_with_flow();
+  border_replies.erase(kFailedBorder);
+  advance_time(600s);
+  std::erase(router_next_hops, kFailedBorder);
+  expect_whole_hold_remains();
+}
+
+TEST_F(ReplyLossTest, HoldWaitsIfTheRouterReturnsToASilentBorder) {
+  border_replies.erase(kFailedBorder);
+  std::erase(router_next_hops, kFailedBorder);
+  start_with_flow();
+  advance_time(30s);
+  ASSERT_FALSE(has_record());
+  ASSERT_TRUE(send_request(1));
+  router_next_hops.push_back(kFailedBorder);
+  advance_time(600s);
+  EXPECT_TRUE(has_record());
+}
+
+TEST_F(ReplyLossTest, SilentBorderDelaysHoldsForALimitedTimeWithoutProbes) {
+  set_reply_flag(&tunnel::ProbeReply::loops_address_probes, false);
+  start_with_flow();
+  border_replies.erase(kFailedBorder);
+  advance_time(180s);
+  expect_whole_hold_remains();
+}
+
+TEST_F(ReplyLossTest, HoldWaitsForTheEndOfAnOutageBeyondTheRouter) {
+  start_with_flow();
+  advance_time(3s);
+  set_reply_flag(&tunnel::ProbeReply::is_uplink_idle, true);
+  set_reply_flag(&tunnel::ProbeReply::suspects_uplink_outage, true);
+  advance_time(600s);
+  border_replies.at(kFailedBorder).is_uplink_idle = false;
+  expect_whole_hold_remains();
+}
+
+TEST_F(ReplyLossTest, AgentReturnsTheLastUplinkHistoryToBordersThatHaveLostIt) {
+  using enum tunnel::UplinkHistory;
+  const auto run_with_history = [&](tunnel::UplinkHistory history) {
+    for (auto& [endpoint, reply] : border_replies) {
+      reply.uplink_history = history;
+    }
+    reported_uplink_histories.clear();
+    advance_time(2s * kBorderCount);
+    return std::set(reported_uplink_histories.begin(), reported_uplink_histories.end());
+  };
+  start_with_lease();
+  for (const tunnel::UplinkHistory history : {Outage, SteadyTraffic}) {
+    EXPECT_TRUE(run_with_history(history).empty());
+    EXPECT_EQ(run_with_history(Unknown), std::set{history});
+  }
+  run_with_history(NoSteadyTraffic);
+  EXPECT_TRUE(run_with_history(Unknown).empty());
+}
+
+TEST_F(ReplyLossTest, IdleUplinksAloneDelayNoHold) {
+  set_reply_flag(&tunnel::ProbeReply::is_uplink_idle, true);
+  start_with_flow();
+  advance_time(kHoldDuration + 1500ms);
+  EXPECT_FALSE(has_record());
+}
+
+TEST_F(ReplyLossTest, HairpinnedRepliesDoNotHideARouterOutageFromANewAgent) {
+  router_next_hops.clear();
+  set_reply_flag(&tunnel::ProbeReply::is_uplink_idle, true);
+  start_with_flow();
+  run_with_replies(60s);
+  EXPECT_FALSE(get_host().get_addresses().is_unverified());
+
+  set_reply_flag(&tunnel::ProbeReply::is_uplink_idle, false);
+  run_with_replies(10s);
+  EXPECT_TRUE(get_host().get_addresses().is_unverified());
 }
 
 TEST_F(ReplyLossTest, RestartedAgentRemembersThatTheRouterReturnsProbes) {

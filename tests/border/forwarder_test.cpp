@@ -163,6 +163,14 @@ TEST_F(ForwarderTest, AddressProbeReturnsThroughTheRelayOfItsHost) {
   EXPECT_EQ(uplink_.packets.size(), 1U);
 }
 
+TEST_F(ForwarderTest, CountsOnlyPacketsFromTheInternetAsSuch) {
+  send_inbound(make_udp_packet(kPublicEndpoint, kPublicEndpoint));
+  send_outbound(kHolder, lease_id_, make_udp_packet(kPublicEndpoint, kPublicEndpoint));
+  EXPECT_EQ(forwarder_.get_counters().internet_batches.get_value(), 0U);
+  send_inbound(make_udp_packet(kServer, {kPublicAddress, 1}));
+  EXPECT_EQ(forwarder_.get_counters().internet_batches.get_value(), 1U);
+}
+
 TEST_F(ForwarderTest, LoopsNoAddressProbeForAnotherHostOrAnExternalAddress) {
   uplink_.can_loop = true;
   tunnel::append_control(sender_bundler_, {}, tunnel::AddressProbe{kHolder, kPublicAddress});
@@ -300,6 +308,19 @@ TEST_F(ForwarderTest, RoutesIcmpErrorsByTheQuotedPacket) {
   send_outbound(kHolder, lease_id_, outbound_error);
   send_outbound(kOtherHost, other_lease_id_, outbound_error);
   EXPECT_THAT(uplink_.packets, ElementsAre(outbound_error));
+}
+
+TEST_F(ForwarderTest, OutboundIcmpErrorAwaitsNoAnswer) {
+  send_outbound(kHolder, lease_id_, make_icmp_error(kPublicAddress, reply_));
+  EXPECT_EQ(forwarder_.get_counters().outbound_packets.get_value(), 1U);
+  EXPECT_EQ(forwarder_.get_counters().answerable_packets.get_value(), 0U);
+
+  send_outbound(kHolder, lease_id_, request_);
+  send_outbound(kHolder, lease_id_,
+                test_packets::make_echo_packet({.source = kPublicAddress,
+                                                .destination = kServer.address,
+                                                .identifier = kPublicEndpoint.port}));
+  EXPECT_EQ(forwarder_.get_counters().answerable_packets.get_value(), 2U);
 }
 
 TEST_F(ForwarderTest, HairpinsAnIcmpErrorToTheQuotedSender) {

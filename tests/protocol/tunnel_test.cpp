@@ -60,7 +60,7 @@ TEST_F(TunnelTest, WitnessAndMembershipFramesRoundTrip) {
 }
 
 TEST_F(TunnelTest, EgressFramesRoundTrip) {
-  const EgressRequest request{HostId(1), std::uint64_t{2} << 40U, {3, 4}};
+  const EgressRequest request{HostId(1), std::uint64_t{2} << 40U, {3, 4}, 8};
   const EgressPermit permit{HostId(5), std::uint64_t{6} << 40U, Ipv4Address(7)};
   append_control(bundler_, kPeer, request);
   append_control(bundler_, kPeer, permit);
@@ -76,7 +76,8 @@ TEST_F(TunnelTest, EgressFramesRoundTrip) {
 
 TEST_F(TunnelTest, BundleOfEveryKindRoundTrips) {
   const Probe probe{HostId(1), 2, 3, {4, 5}, 0x89abcdef};
-  const ProbeReply reply{HostId(6), BorderId(7), 8, true, false, {9, 10}, true, 0x8000'0001, true};
+  const ProbeReply reply{HostId(6), BorderId(7), 8,    true, false, {9, 10},
+                         true,      0x8000'0001, true, true, true};
   const BorderNotice notice{HostId(16), Ipv4Address(17), 18ms};
   const AddressProbe address_probe{HostId(19), Ipv4Address(20), std::uint64_t{21} << 40U, {22, 23}};
   const Fenced fenced{HostId(11), LeaseId(std::uint64_t{12} << 40U), {13, 14}};

@@ -9,7 +9,8 @@ AddressMonitor::Actions AddressMonitor::handle_heartbeat(const Heartbeat& heartb
                                                          MonotonicTime current_time) {
   can_probe_ = heartbeat.can_probe;
   const bool has_replies =
-      std::exchange(reply_count_, heartbeat.reply_count) < heartbeat.reply_count;
+      std::exchange(reply_count_, heartbeat.reply_count) < heartbeat.reply_count &&
+      !heartbeat.are_uplinks_idle;
   const bool has_lost_probe = std::ranges::any_of(
       addresses_, [](const auto& entry) { return entry.second.token.has_value(); });
   if (!has_answer_ && has_replies && has_lost_probe && !has_contradictions()) {
@@ -53,6 +54,12 @@ bool AddressMonitor::handle_answer(const tunnel::AddressProbe& probe) {
   has_answer_ = true;
   contradiction_count_ = 0;
   return true;
+}
+
+std::optional<Ipv4Address> AddressMonitor::find_reachable_address() const {
+  const auto entry = std::ranges::find_if(
+      addresses_, [](const auto& other) { return other.second.unanswered_count == 0; });
+  return entry != addresses_.end() ? std::optional(entry->first) : std::nullopt;
 }
 
 std::size_t AddressMonitor::count_unreachable_addresses() const {

@@ -32,6 +32,8 @@ class AddressMonitor {
     bool can_probe = true;
     /// A total of the replies that VMs have received.
     std::uint64_t reply_count = 0;
+    /// No border receives anything from the internet, so those replies are hairpinned.
+    bool are_uplinks_idle = false;
   };
   struct Actions {
     std::vector<tunnel::AddressProbe> probes;
@@ -47,6 +49,8 @@ class AddressMonitor {
   /// Returns true if `probe` shows that its address is reachable now.
   bool handle_answer(const tunnel::AddressProbe& probe);
 
+  /// Returns an address whose last probe was not lost.
+  std::optional<Ipv4Address> find_reachable_address() const;
   /// Whether the router has ever returned a probe. A successor of this agent inherits it.
   bool has_answer() const { return has_answer_; }
   void inherit_answer(bool has_answer) { has_answer_ = has_answer; }

@@ -187,8 +187,24 @@ void BorderMonitor::handle_probe_reply(Ipv4Address source, const tunnel::ProbeRe
   if (reply.is_forwarding) {
     last_reply_time_ = current_time;
   }
+  exchange_uplink_history(*border);
   update_health(*border);
   update_deadline();
+}
+
+void BorderMonitor::exchange_uplink_history(const Border& border) {
+  using enum tunnel::UplinkHistory;
+  if (border.last_reply.uplink_history != Unknown) {
+    uplink_history_ = NoSteadyTraffic;
+    for (const Border& other : borders_) {
+      if (!other.is_silent && other.last_reply.uplink_history != Unknown) {
+        uplink_history_ = std::max(uplink_history_, other.last_reply.uplink_history);
+      }
+    }
+  } else if (uplink_history_ != NoSteadyTraffic) {
+    tunnel::append_control(tunnel_, border.endpoint,
+                           tunnel::UplinkReport{border.last_reply.host_id, uplink_history_});
+  }
 }
 
 void BorderMonitor::handle_member(const tunnel::BorderMember& member) {
@@ -339,6 +355,31 @@ std::size_t BorderMonitor::count_borders(BorderHealth health) const {
   return std::ranges::count(borders_, health, &Border::health);
 }
 
+std::optional<MonotonicTime> BorderMonitor::find_failure_time() const {
+  MonotonicTime time = MonotonicTime::max();
+  for (const Border& border : borders_) {
+    time = std::min(time, border.failure_time.value_or(time));
+  }
+  return time != MonotonicTime::max() ? std::optional(time) : std::nullopt;
+}
+
+bool BorderMonitor::are_uplinks_idle() const {
+  return std::ranges::all_of(borders_,
+                             [](const Border& border) {
+                               return border.health >= BorderHealth::Silent ||
+                                      border.last_reply.is_uplink_idle ||
+                                      !border.last_reply.border_id.is_valid();
+                             }) &&
+         std::ranges::any_of(borders_,
+                             [](const Border& border) { return border.last_reply.is_uplink_idle; });
+}
+
+bool BorderMonitor::suspects_uplink_outage() const {
+  return are_uplinks_idle() && std::ranges::any_of(borders_, [](const Border& border) {
+           return border.health < BorderHealth::Silent && border.last_reply.suspects_uplink_outage;
+         });
+}
+
 BorderMonitor::Border* BorderMonitor::find_border(Ipv4Address address) {
   const auto found = std::ranges::find_if(
       borders_, [&](const Border& border) { return border.endpoint.address == address; });
@@ -468,6 +509,13 @@ void BorderMonitor::update_health(Border& border) {
   const bool has_failed = border.health < BorderHealth::ReportedDown &&
                           (health == BorderHealth::ReportedDown || health == BorderHealth::Silent);
   failure_count_ += has_failed ? 1 : 0;
+  if (health < BorderHealth::ReportedDown) {
+    border.failure_time.reset();
+  } else if (!border.failure_time) {
+    // An idle host probes one border a second.
+    const Duration max_detection_delay = std::ssize(borders_) * 1s;
+    border.failure_time = std::max(border.last_reception_time, current_time_ - max_detection_delay);
+  }
   border.health = health;
   publish_change();
   if (log_budget_.try_consume_token(current_time_, kLogRate)) {

@@ -99,6 +99,13 @@ class BorderMonitor {
   /// Returns when a border that forwards last answered, or nothing if none has yet.
   std::optional<MonotonicTime> get_last_reply_time() const { return last_reply_time_; }
   std::size_t count_borders(BorderHealth health) const;
+  std::size_t get_border_count() const { return borders_.size(); }
+  /// Returns the earliest time since which a border may have lost replies, if any still does.
+  std::optional<MonotonicTime> find_failure_time() const;
+  /// Returns true if every forwarding border has answered that the internet sends it nothing.
+  bool are_uplinks_idle() const;
+  /// Returns true if, in addition, one of them takes that for an outage.
+  bool suspects_uplink_outage() const;
   bool is_congested() const { return current_time_ < congestion_end_time_; }
   std::uint64_t get_probe_count() const { return probe_count_; }
 
@@ -129,6 +136,8 @@ class BorderMonitor {
     int timed_path_check_count = 0;
     /// Until then it may relay this host's replies, even if it answers again.
     MonotonicTime relay_end_time = MonotonicTime::min();
+    /// While `health` is ReportedDown or worse: when the border last worked, as far as is known.
+    std::optional<MonotonicTime> failure_time;
     /// When the last notice about the border expires.
     std::optional<MonotonicTime> notice_end_time;
   };
@@ -142,6 +151,9 @@ class BorderMonitor {
   /// A border that passes the check on ends its own relay through `border`. `uses_every_border`
   /// thus also ends those that a previous agent requested, of which this one knows nothing.
   void send_path_check(const Border& border, bool uses_every_border);
+  /// Remembers what the borders know of their uplinks, and returns it to `border` if that has lost
+  /// it.
+  void exchange_uplink_history(const Border& border);
   void record_late_reply(BorderId border_id);
   Duration scale_interval(Duration interval) const {
     return is_congested() ? kCongestionFactor * interval : interval;
@@ -167,6 +179,8 @@ class BorderMonitor {
   /// The sender's revision at the last two keepalives. A border that works has the earlier one.
   tunnel::LogPosition last_revision_;
   tunnel::LogPosition earlier_revision_;
+  /// The strongest of the answering borders, when one last knew its own. Never Unknown.
+  tunnel::UplinkHistory uplink_history_ = tunnel::UplinkHistory::NoSteadyTraffic;
   bool is_scan_requested_ = false;
   MonotonicTime next_scan_time_;
   TokenBucket scan_budget_;

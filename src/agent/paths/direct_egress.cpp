@@ -12,6 +12,22 @@ tunnel::EgressRequest DirectEgress::make_request(HostId host_id, tunnel::LogPosi
   return {host_id, request_token_, revision};
 }
 
+std::uint32_t DirectEgress::take_unanswered_count(std::uint64_t sent_count,
+                                                  std::uint64_t received_count,
+                                                  MonotonicTime current_time) {
+  constexpr Duration kMaxInterval = 1500ms;
+  // A total falls when a VM is deleted.
+  const bool has_fallen = sent_count < sent_count_ || received_count < received_count_;
+  const std::uint64_t new_sent_count = sent_count - std::exchange(sent_count_, sent_count);
+  const std::uint64_t new_received_count =
+      received_count - std::exchange(received_count_, received_count);
+  const bool is_recent = current_time <= std::exchange(count_time_, current_time) + kMaxInterval;
+  if (has_fallen || !is_recent || new_sent_count < new_received_count) {
+    return 0;
+  }
+  return std::min<std::uint64_t>(new_sent_count - new_received_count, UINT32_MAX);
+}
+
 void DirectEgress::handle_permit(const tunnel::EgressPermit& permit) {
   if (request_token_ != 0 && permit.token == request_token_) {
     permit_deadline_ = request_time_ + tunnel::EgressPermit::kLifetime;

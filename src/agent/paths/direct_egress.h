@@ -29,6 +29,10 @@ class DirectEgress {
   /// flows of every lease that it has lost.
   tunnel::EgressRequest make_request(HostId host_id, tunnel::LogPosition revision,
                                      Duration boot_time);
+  /// Returns the value for tunnel::EgressRequest::unanswered_count. The counts are totals. Call it
+  /// about once a second: after a longer interval it returns 0, since the packets may be old.
+  std::uint32_t take_unanswered_count(std::uint64_t sent_count, std::uint64_t received_count,
+                                      MonotonicTime current_time);
   void handle_permit(const tunnel::EgressPermit& permit);
 
   /// Call it about once a second, with no addresses while egress is not direct. A probe that is
@@ -61,6 +65,10 @@ class DirectEgress {
   Random random_;
   std::uint64_t request_token_ = 0;
   Duration request_time_{};
+  /// The arguments of the last take_unanswered_count.
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t received_count_ = 0;
+  MonotonicTime count_time_ = MonotonicTime::min();
   Duration permit_deadline_{};
   Ipv4Address probe_destination_;
   std::map<Ipv4Address, Address> addresses_;

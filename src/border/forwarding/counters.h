@@ -62,6 +62,12 @@ struct ForwarderCounters {
   SingleWriterCounter outbound_bytes;
   SingleWriterCounter inbound_packets;
   SingleWriterCounter inbound_bytes;
+  /// The batches from the uplink with a packet whose source is not one of the public addresses.
+  SingleWriterCounter internet_batches;
+  /// The outbound packets other than ICMP errors.
+  SingleWriterCounter answerable_packets;
+  /// The sum of the hosts' tunnel::EgressRequest::unanswered_count.
+  SingleWriterCounter unanswered_direct_packets;
   SingleWriterCounter hairpin_packets;
   SingleWriterCounter relayed_fragments;
   SingleWriterCounter relayed_packets;

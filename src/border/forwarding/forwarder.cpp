@@ -15,6 +15,15 @@ struct BLOCKNAT_WIRE_LAYOUT PlainHeaders {
   UdpHeader transport;
 };
 
+/// Nothing answers an ICMP error, and hosts send one for each packet of a stream that has outlasted
+/// its flow.
+bool may_be_answered(std::span<const std::uint8_t> packet) {
+  const auto& ip = view_header<Ipv4Header>(packet.data());
+  return ip.protocol != IpProtocol::Icmp ||
+         (packet.size() > ip.get_header_length() &&
+          static_cast<IcmpType>(packet[ip.get_header_length()]) == IcmpType::EchoRequest);
+}
+
 /// Returns null unless `packet` is exactly one unfragmented TCP or UDP packet without IP options.
 /// Agents validate the rest, in both directions.
 const PlainHeaders* find_plain_headers(std::span<const std::uint8_t> packet) {
@@ -27,6 +36,13 @@ const PlainHeaders* find_plain_headers(std::span<const std::uint8_t> packet) {
                         (ip.protocol == IpProtocol::Tcp || ip.protocol == IpProtocol::Udp) &&
                         ip.total_length.get() == packet.size();
   return is_plain ? &headers : nullptr;
+}
+
+/// `packet` has at least an IPv4 header.
+bool is_icmp_error(std::span<const std::uint8_t> packet) {
+  ParsedPacket parsed;
+  return view_header<Ipv4Header>(packet.data()).protocol == IpProtocol::Icmp &&
+         parse_packet(packet, parsed) == ParseStatus::Ok && parsed.kind == PacketKind::IcmpError;
 }
 
 }  // namespace
@@ -144,6 +160,7 @@ void Forwarder::handle_tunnel_datagram(const Datagram& datagram, MonotonicTime c
 void Forwarder::forward_outbound(std::span<const Lookup> lookups, Ipv4Address sender) {
   std::size_t accepted_count = 0;
   std::size_t accepted_bytes = 0;
+  std::size_t answerable_count = 0;
   for (const Lookup& lookup : lookups) {
     const tunnel::Frame frame(lookup.bytes);
     const BlockRoute route = lookup.load_route();
@@ -158,10 +175,12 @@ void Forwarder::forward_outbound(std::span<const Lookup> lookups, Ipv4Address se
         !intercept_destination(bytes, destination)) [[likely]] {
       accepted_packets_[accepted_count++] = bytes;
       accepted_bytes += bytes.size();
+      answerable_count += may_be_answered(bytes) ? 1 : 0;
     }
   }
   if (accepted_count != 0) {
     counters_.outbound_packets.increment(accepted_count);
+    counters_.answerable_packets.increment(answerable_count);
     counters_.outbound_bytes.increment(accepted_bytes);
     uplink_.send_packets(std::span(accepted_packets_).first(accepted_count));
   }
@@ -215,6 +234,12 @@ void Forwarder::handle_uplink_packets(PacketBatch packets, MonotonicTime current
   if (!check_forwarding(packets.size())) {
     return;
   }
+  counters_.internet_batches.increment(std::ranges::any_of(packets, [this](const auto& bytes) {
+    // A router that has lost its upstream still sends errors.
+    return bytes.size() >= sizeof(Ipv4Header) && bytes[0] >> 4U == 4 && !is_icmp_error(bytes) &&
+           !view_.table->addresses.contains(
+               Ipv4Address(view_header<Ipv4Header>(bytes.data()).source.get()));
+  }));
   while (!packets.empty()) {
     const PacketBatch chunk = packets.first(std::min(packets.size(), kPrefetchCount));
     packets = packets.subspan(chunk.size());

@@ -61,6 +61,7 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
   } else if (frame.get_kind() == tunnel::FrameKind::Probe) {
     const tunnel::Probe probe = frame.get_probe();
     shared_state_.record_probe(probe);
+    const SharedState::UplinkStatus uplink_status = shared_state_.get_uplink_status();
     tunnel::append_control(
         tunnel_bundler_, *underlay,
         tunnel::ProbeReply{.host_id = probe.host_id,
@@ -71,7 +72,12 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
                            .revision = view_.revision,
                            .loops_address_probes = uplink_.can_loop_packets(),
                            .membership_digest = view_.membership_digest,
-                           .lacks_router_hop = uplink_.lacks_router_hop()});
+                           .is_uplink_idle = uplink_status.is_idle,
+                           .suspects_uplink_outage = uplink_status.suspects_outage,
+                           .lacks_router_hop = uplink_.lacks_router_hop(),
+                           .uplink_history = shared_state_.get_uplink_history()});
+  } else if (frame.get_kind() == tunnel::FrameKind::UplinkReport) {
+    shared_state_.record_uplink_report(frame.get_uplink_report());
   } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {
     shared_state_.get_witness_mailbox().post_reply({sender, frame.get_witness_reply()});
   } else if (frame.get_kind() == tunnel::FrameKind::MembershipQuery) {
@@ -96,6 +102,7 @@ void Forwarder::send_members(HostId host_id, Endpoint underlay) {
 }
 
 void Forwarder::answer_egress_request(const tunnel::EgressRequest& request, Endpoint underlay) {
+  counters_.unanswered_direct_packets.increment(request.unanswered_count);
   const std::vector<Ipv4Address>& addresses = view_.table->addresses.get_keys();
   if (view_.is_forwarding && view_.revocations != nullptr && !addresses.empty() &&
       request.revision >= view_.revocations->get_revision(request.host_id)) {

@@ -95,6 +95,25 @@ class SharedState {
   void set_idle(bool is_idle) { is_idle_.store(is_idle, std::memory_order_relaxed); }
   bool is_idle() const { return is_idle_.load(std::memory_order_relaxed); }
 
+  /// See UplinkMonitor.
+  struct UplinkStatus {
+    bool is_idle = false;
+    bool suspects_outage = false;
+  };
+  void set_uplink_status(UplinkStatus status) {
+    uplink_status_.store(status, std::memory_order_relaxed);
+  }
+  UplinkStatus get_uplink_status() const { return uplink_status_.load(std::memory_order_relaxed); }
+  void set_uplink_history(tunnel::UplinkHistory history) { uplink_history_ = history; }
+  tunnel::UplinkHistory get_uplink_history() const { return uplink_history_; }
+  /// Keeps the last report until take_reported_history. Agents repeat theirs.
+  void record_uplink_report(const tunnel::UplinkReport& report) {
+    reported_history_ = report.history;
+  }
+  tunnel::UplinkHistory take_reported_history() {
+    return reported_history_.exchange(tunnel::UplinkHistory::NoSteadyTraffic);
+  }
+
   /// See RelayTable.
   void record_path_check(Ipv4Address host_address, Endpoint peer, MonotonicTime current_time);
   void end_relay(Ipv4Address host_address, Endpoint peer);
@@ -132,6 +151,9 @@ class SharedState {
   UnverifiableDatagramLog unverifiable_datagrams_;
   WitnessMailbox witness_mailbox_;
   std::atomic<bool> is_idle_ = false;
+  std::atomic<UplinkStatus> uplink_status_{UplinkStatus{false, false}};
+  std::atomic<tunnel::UplinkHistory> uplink_history_ = tunnel::UplinkHistory::Unknown;
+  std::atomic<tunnel::UplinkHistory> reported_history_ = tunnel::UplinkHistory::NoSteadyTraffic;
 
   std::mutex reassembly_mutex_;
   Reassembler reassembler_{kMaxReassemblyBytes, kReassemblyTimeout, ChecksumPolicy::Require};

@@ -16,6 +16,8 @@ constexpr Duration kMaxLagBehindPeers = 100ms;
 constexpr Duration kPeakReachLifetime = 3s;
 /// Limits the senders that are not members.
 constexpr std::size_t kMaxPeerCount = 1024;
+/// Keeps a malformed token from overflowing a Duration.
+constexpr std::uint64_t kMaxReceptionAgeUs = 24h / 1us;
 
 void attach_log(const Replica& replica, Peer& peer, MonotonicTime current_time,
                 proto::GossipMessage& message) {
@@ -69,6 +71,13 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   if (const Revision revision = from_proto(message.agent_revision());
       peer_agent_revision_.is_before(revision)) {
     peer_agent_revision_ = revision;
+  }
+  // A repetition of the token in a delayed message must not look like a further reception.
+  if (const std::uint64_t token = message.internet_reception_token();
+      std::exchange(peer.internet_reception_token, token) != token) {
+    const std::uint64_t age_us = std::min(message.permit_token() - token, kMaxReceptionAgeUs);
+    peer_reception_time_ =
+        std::max(peer_reception_time_, current_time - static_cast<std::int64_t>(age_us) * 1us);
   }
   if (peer.is_fresh && peer.is_forwarding && !peer.confirmed_revision) {
     peer.confirmed_revision = peer.revision;
@@ -170,6 +179,9 @@ proto::GossipMessage Gossip::build_status(const Replica& replica) {
   message.set_heard_border_count(status_.heard_border_count);
   message.set_reach_percent(reach_percent_);
   *message.mutable_agent_revision() = to_proto(agent_revision_);
+  if (internet_reception_time_ != MonotonicTime::min()) {
+    message.set_internet_reception_token(clock_.encode_time(internet_reception_time_));
+  }
   message.set_promised_epoch(replica.get_promised_epoch());
   return message;
 }

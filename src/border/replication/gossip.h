@@ -41,6 +41,9 @@ class Gossip {
   /// These set a value for the following messages, without making one due.
   void set_reach_percent(std::uint32_t reach_percent) { reach_percent_ = reach_percent; }
   void set_agent_revision(const Revision& revision) { agent_revision_ = revision; }
+  void set_internet_reception_time(MonotonicTime time) { internet_reception_time_ = time; }
+  /// Returns when any peer last noticed a packet from the internet, late by the message's delay.
+  MonotonicTime get_peer_reception_time() const { return peer_reception_time_; }
   /// Returns the newest revision that an agent has shown any peer.
   const Revision& get_peer_agent_revision() const { return peer_agent_revision_; }
   const PeerMap& get_peers() const { return peers_; }
@@ -62,6 +65,8 @@ class Gossip {
   Revision agent_revision_;
   Revision peer_agent_revision_;
   /// Both are MonotonicTime::min() until the first reception.
+  MonotonicTime internet_reception_time_ = MonotonicTime::min();
+  MonotonicTime peer_reception_time_ = MonotonicTime::min();
   PeerMap peers_;
   LagTracker lag_behind_peers_;
   /// The values at the previous call of send_messages.

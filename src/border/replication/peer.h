@@ -32,6 +32,7 @@ struct Peer {
   std::uint32_t heard_border_count = 0;
   Revision marker;
   std::uint64_t permit_token = 0;
+  std::uint64_t internet_reception_token = 0;
   /// One of this process's permit tokens, if the peer has caught up.
   std::uint64_t returned_token = 0;
   /// The last message named this process's boot ID, so it was written after this process started.
