@@ -1,6 +1,6 @@
 # Long holds
 
-Fixes N44, N99, N131, N141, N152, N174, N222, N230, N241, N300 to N303, N310, N312 and N340. Testers were models.
+Fixes N44, N99, N131, N141, N152, N174, N222, N230, N241, N300 to N303, N310, N312, N314 and N340. Testers were models.
 
 ## Problem
 
@@ -34,6 +34,23 @@ packets, and whose loss begins just as the VM stops, is the same sequence as a s
 - A first version took any late inbound packet on port 443 for a stream, which matched every response that follows its ACK by a second.
 - A first version reported a ping whose request was in flight during a sweep. Only UDP keeps that rule, for streams that outlive their host.
 - Stray packets of a probation get no long hold. Anybody could otherwise reserve a resolver's tuples for a day with spoofed packets.
+
+**Echoes** (N314). A two-way ICMP stream has the timing of a ping, and reached another VM in 19 of 62 cases. Its content differs: a ping's reply repeats a
+request (RFC 792). The record keeps digests of the last five requests in the words that TCP uses, and any other reply on a sustained flow is evidence. Holding every
+ping with many requests was rejected: a monitor that runs `ping -c 4` each minute would reserve all of its VM's ports toward that address within hours, and a peer that
+only repeats requests has no data of its own to send.
+
+**QUIC cannot be fixed this way** (the rest of N310). A connection ends with an encrypted CONNECTION_CLOSE of the client, and an interrupted stream with an encrypted
+acknowledgment of the same size, so both flows are the same sequence of observable packets.
+
+| Option | Why not |
+| --- | --- |
+| Hold every sustained QUIC flow | A hold is 480 times as long as the usual 180 s. One connection a second to one address reserves 64,512 ports in 18 hours. |
+| Hold those above some duration | The same for a crawler of large files, and a shorter stream still has no hold. |
+| Filter by connection ID | A client may choose an empty one, and changes it in encrypted frames. |
+| Read the idle timeout from the Initial packet | It needs AES and a TLS parser in the kernel program, and shows only what the peer should do. |
+
+What remains is the assumption that a QUIC peer without acknowledgments stops within `udp_timeout` plus `reuse_delay` (RFC 9000, section 10.1).
 
 **Representation.** One entry has a destination, an owner, an end time and a bit for each of 64 adjacent ports. It belongs to ports
 and not to a block, so slices, other block sizes and removed addresses need no code. Above 32 entries per group, the largest class is merged:

@@ -55,6 +55,11 @@ numbers the server has acknowledged. If it finds one, or has no time to search, 
 - Without the agent, a port that the backend had in TIME_WAIT for the other frontend caused a refusal, up to 9 of 20 (N305). The kernel program now sends
   the reset itself, once per flow, if the VM has shared no port since its last sweep. Otherwise it still refuses the connection.
 
+UDP beyond that limit (the rest of N305) has no such signal. The backend takes the second flow's datagrams for the first's, and answers through either frontend with
+a valid tuple, so the NAT sees what it would see of two independent servers. Only a port for each socket prevents that. A flow outlives its socket by `udp_timeout`,
+so 500 sockets a second would need 60,000 ports, nearly a whole address, and nothing tells the VMs that need them from those that do not. Both flows belong to one VM, so no other VM
+receives a packet.
+
 ## One address per server
 
 A hash of the server's address was rejected, because a flow that predates the second address would differ from the next (N307). Instead the first address

@@ -62,6 +62,10 @@ struct Context {
   /// The first two bytes of the payload, or 0 if it has fewer. Needed only if key.is_dns(), and by
   /// open_flow if has_quic_port(key).
   uint16_t query_id;
+#ifndef __bpf__
+  /// Of an ICMP echo's sequence number and payload. Kernel programs leave ICMP to the agent.
+  uint32_t echo_digest;
+#endif
 
   // Results.
   /// A copy of the packet's flow, which has the translation.

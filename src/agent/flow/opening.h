@@ -226,6 +226,7 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
     start_dns_flow(flow, context->query_id);
   }
   if (flow.protocol != IpProtocol::Tcp) {
+    track_echo<Direction::Outbound>(*context, control);
     set_start_time_ms(flow, control.time_ms);
     // The predecessor's stream may still lack its long hold.
     control.flags |=

@@ -129,6 +129,12 @@ constexpr uint8_t add_stream_evidence(const Key& key, Control old_control, uint3
       count_peer_turns<kIsInbound>(flags & kPeerTurnMask, gap));
 }
 
+/// Returns `flags` after an echo reply that repeats no request. Its data is the peer's own, so a
+/// sustained flow is a stream even if its packets alternate like those of a ping.
+constexpr uint8_t add_unmatched_echo_evidence(uint8_t flags) {
+  return (flags & kTickMask) >= kMinSustainedTickCount ? flags | kHasStream : flags;
+}
+
 /// Returns true unless the packets of the UDP or ICMP `flow` so far are those of an exchange that
 /// is complete. `is_ending` says that the agent is ending the flow.
 inline bool may_have_stream(Flow& flow, bool is_ending, uint32_t time_ms) {

@@ -5,6 +5,7 @@
 
 #include "agent/flow/admission.h"
 #include "agent/flow/dns_queries.h"
+#include "agent/flow/echo_requests.h"
 #include "agent/flow/stream_evidence.h"
 #include "agent/flow/table.h"
 #include "agent/flow/tcp_state_machine.h"
@@ -116,9 +117,24 @@ TcpVerdict track_segment(Context& context, VmState& vm, Control& control) {
 }
 
 template <Direction PacketDirection>
+void track_echo([[maybe_unused]] Context& context, [[maybe_unused]] Control& control) {
+#ifndef __bpf__
+  if (context.key.protocol != IpProtocol::Icmp) {
+    return;
+  }
+  if constexpr (PacketDirection == Direction::Outbound) {
+    record_echo_request(context.flow, context.echo_digest);
+  } else if (!has_echo_request(context.flow, context.echo_digest)) {
+    control.flags = add_unmatched_echo_evidence(control.flags);
+  }
+#endif
+}
+
+template <Direction PacketDirection>
 void track_datagram(Context& context, Control& control) {
   control.flags =
       add_stream_evidence<PacketDirection>(context.key, context.flow.control, control.time_ms);
+  track_echo<PacketDirection>(context, control);
   const bool is_dns = context.key.is_dns();
   if constexpr (PacketDirection == Direction::Inbound) {
     control.state = is_dns && record_dns_answer(context.flow, control, context.query_id)

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "agent/flow/forwarding.h"
+#include "agent/nat/request_digest.h"
 #include "agent/nat/vm.h"
 #include "packet/rewrite.h"
 
@@ -55,8 +56,11 @@ void read_packet(flow::Context& context, const std::uint8_t* packet, const Parse
     if (flow::needs_tcp_options(tcp.flags)) {
       context.options = read_tcp_options(header, find_tcp_options(header, tcp.get_header_length()));
     }
+  } else if (parsed.protocol == IpProtocol::Icmp) {
+    context.echo_digest = static_cast<std::uint32_t>(
+        compute_request_digest(PacketDirection, {packet, parsed.total_length}, parsed, 0)
+            .value_or(0));
   } else if (const std::uint32_t offset = parsed.ip_header_length + sizeof(UdpHeader);
-             context.key.protocol == IpProtocol::Udp &&
              offset + sizeof context.query_id <= parsed.total_length) {
     std::memcpy(&context.query_id, packet + offset, sizeof context.query_id);
   }

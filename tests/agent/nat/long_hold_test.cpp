@@ -44,7 +44,7 @@ class LongHoldTest : public TranslatorTest {
     }
     return make_echo_packet({source.address, destination.address,
                              source.port == 0 ? IcmpType::EchoReply : IcmpType::EchoRequest,
-                             std::max(source.port, destination.port)});
+                             std::max(source.port, destination.port), 0, payload});
   }
 
   void play_stream() { play_flow("> < 500 < 500 <"); }
@@ -89,6 +89,9 @@ constexpr Pattern kPatterns[] = {
     {"Ntp", 123, "> 20 < 64000 > 20 < 64000 > 20 <", false},
     {"NtpWithALostReply", 123, "> 2000 > 20 < 2000 > 20 <", false},
     {"Ping", 0, "> 300 < 700 > 300 < 700 > 300 < 700 > 300 <", false},
+    {"PingWithOverlappingRequests", 0, ">a 200 >b 100 <a 100 >c 100 <b 100 >d 100 <c >e <d <e",
+     false},
+    {"OneEchoWithAnotherPayload", 0, ">a 30 <b", false},
     {"Dns", 53, ">a >b 20 <a 30 <b", false},
     {"DnsWithADuplicate", 53, ">a 20 <a <a", false},
     {"DnsWithALateAnswer", 53, ">a 1500 >a 20 <a 300 <a", false},
@@ -105,6 +108,7 @@ constexpr Pattern kPatterns[] = {
     {"KeepalivesAfterTheLoss", 4000, "> < 1000 > 1000 >", true},
     {"PeerEndsThePauses", 4000, "> < > 400 < > 400 < > 400 <", true},
     {"RepeatedEchoReplies", 0, "> < 500 <", true},
+    {"TwoWayEchoesWithThePeersData", 0, ">a 50 <b 150 >a 50 <b 150 >a 50 <b", true},
     {"OneWayFromTheDnsPort", 53, ">a <a 500 <b", true},
     {"AcknowledgedFromTheDnsPort", 53, ">a <b >a 400 <b >a", true},
     {"OneWayFromTheQuicPort", 443, ">Initial < 500 < 500 < 500 < 10 >", true},
