@@ -87,12 +87,13 @@ Workload::Workload(const WorkloadOptions& options)
   advance_time(1ms);
 }
 
-template <typename Function>
+template <Phase CallPhase, typename Function>
 void Workload::time_call(Function function) {
   const auto start_time = std::chrono::steady_clock::now();
   function();
   const Duration call_time = std::chrono::steady_clock::now() - start_time;
   translator_time_ += call_time;
+  phase_times_[static_cast<std::size_t>(CallPhase)] += call_time;
   if (options_.records_call_times) {
     call_times_.push_back(call_time);
   }
@@ -139,14 +140,19 @@ void Workload::send_batch(std::span<Connection> connections, Segment segment) {
         .length = static_cast<std::uint32_t>(bytes.size()),
         .vm_index = segment.is_outbound ? connection.vm_index : VmIndex{0}};
   }
-  time_call([&] {
+  const auto translate_batch = [&] {
     const std::span batch = std::span(packets).first(connections.size());
     if (segment.is_outbound) {
       translate_outbound(batch, current_time_);
     } else {
       translate_inbound(batch, current_time_);
     }
-  });
+  };
+  if (segment.flags == kTcpSyn) {
+    time_call<Phase::Syn>(translate_batch);
+  } else {
+    time_call<Phase::OtherSegment>(translate_batch);
+  }
   batch_ = connections;
   for (std::size_t index = 0; index < connections.size(); ++index) {
     const Packet& packet = packets[index];
@@ -216,7 +222,7 @@ void Workload::advance_time(Duration duration) {
 void Workload::run_timers(Translator& translator, MonotonicTime start_time) {
   while (translator.get_next_deadline() <= current_time_) {
     start_time = std::max(start_time, translator.get_next_deadline());
-    time_call([&] { translator.handle_timeout(start_time); });
+    time_call<Phase::Timer>([&] { translator.handle_timeout(start_time); });
     if (translator.has_control_update()) {
       grant_blocks(translator, start_time);
     }
@@ -224,7 +230,7 @@ void Workload::run_timers(Translator& translator, MonotonicTime start_time) {
 }
 
 void Workload::grant_blocks(Translator& translator, MonotonicTime current_time) {
-  time_call([&] {
+  time_call<Phase::Timer>([&] {
     translator.take_released_leases();
     for (const VmDemand& demand : translator.take_demands()) {
       for (std::uint32_t count = demand.leased_block_count; count < demand.desired_block_count;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <random>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "agent/nat/heap_table_store.h"
@@ -42,6 +43,10 @@ struct Segment {
   std::uint16_t payload_length = 0;
 };
 
+/// The parts of the translators' time.
+enum class Phase : std::uint8_t { Syn, OtherSegment, Timer, Count };
+using PhaseTimes = std::array<Duration, static_cast<std::size_t>(Phase::Count)>;
+
 /// Drives translators with TCP segments in virtual time, as their VMs, servers and control plane.
 /// It checks every translated packet, and accumulates the real time spent inside the translators.
 class Workload : private TranslatorSink {
@@ -67,6 +72,8 @@ class Workload : private TranslatorSink {
   /// Returns the duration of each call into a translator since the last call, if
   /// WorkloadOptions::records_call_times is set.
   std::vector<Duration> take_call_times();
+  /// Returns the time of each Phase since the last call.
+  PhaseTimes take_phase_times() { return std::exchange(phase_times_, {}); }
   std::size_t get_memory_usage() const;
   std::uint64_t sum_counter(std::uint64_t TranslatorCounters::* counter) const;
 
@@ -77,8 +84,8 @@ class Workload : private TranslatorSink {
   void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) override;
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
 
-  template <typename Function>
-  void time_call(Function function);
+  template <Phase CallPhase, typename Function>
+  [[gnu::noinline]] void time_call(Function function);
   void evict_caches();
   void run_timers(Translator& translator, MonotonicTime start_time);
   void grant_blocks(Translator& translator, MonotonicTime current_time);
@@ -91,6 +98,7 @@ class Workload : private TranslatorSink {
   std::discrete_distribution<std::uint32_t> destination_distribution_;
   MonotonicTime current_time_{1s};
   Duration translator_time_{};
+  PhaseTimes phase_times_{};
   std::vector<Duration> call_times_;
   /// The batch in progress, and how many of its SYNs wait in a translator.
   std::span<Connection> batch_;
