@@ -10,30 +10,14 @@ constexpr std::size_t kMaxLossCount = 32;
 
 }  // namespace
 
-void OutageClock::advance_to(MonotonicTime current_time) {
-  if (current_time <= current_time_) {
-    return;
-  }
-  const Duration step = current_time - std::exchange(current_time_, current_time);
-  const Duration outage = are_borders_reachable_ ? 0s : step;
-  host_.totals.outage += outage;
-  for (auto& [address, account] : addresses_) {
-    if (!account.is_reachable) {
-      account.totals.outage += step - outage;
-    } else if (account.unconfirmed_time) {
-      *account.unconfirmed_time += step - outage;
-    }
-  }
-}
-
 void OutageClock::set_address_reachable(Ipv4Address address, bool is_reachable) {
   Account& account = addresses_[address];
-  account.is_reachable = is_reachable;
-  const std::optional<Duration> unconfirmed_time =
-      std::exchange(account.unconfirmed_time, Duration::zero());
-  if (!is_reachable) {
-    account.totals.outage += unconfirmed_time.value_or(Duration::zero());
+  // The time since the last verdict was an outage unless both verdicts say otherwise.
+  if (!account.is_reachable || !is_reachable) {
+    account.totals.outage += get_verdict_age(account);
   }
+  account.is_reachable = is_reachable;
+  account.verdict_time = border_time_;
 }
 
 void OutageClock::record_stall(Duration duration) {
@@ -83,22 +67,23 @@ Duration OutageClock::get_recent_loss(Ipv4Address address, Duration duration) co
 OutageClock::Totals OutageClock::get_totals(Ipv4Address address) const {
   Totals totals = host_.totals;
   if (const auto entry = addresses_.find(address); entry != addresses_.end()) {
-    totals.outage += entry->second.totals.outage;
-    totals.loss += entry->second.totals.loss;
+    const Account& account = entry->second;
+    totals.outage += account.totals.outage + (account.is_reachable ? 0s : get_verdict_age(account));
+    totals.loss += account.totals.loss;
   }
   return totals;
 }
 
 Duration OutageClock::get_unconfirmed_time(Ipv4Address address) const {
   const auto entry = addresses_.find(address);
-  return entry != addresses_.end() ? entry->second.unconfirmed_time.value_or(Duration::zero())
-                                   : Duration::zero();
+  return entry != addresses_.end() && entry->second.is_reachable ? get_verdict_age(entry->second)
+                                                                 : Duration::zero();
 }
 
 Duration OutageClock::get_unverified_time(Ipv4Address address) const {
   const auto entry = addresses_.find(address);
   const bool is_verified =
-      entry != addresses_.end() && entry->second.is_reachable && entry->second.unconfirmed_time;
+      entry != addresses_.end() && entry->second.is_reachable && entry->second.verdict_time;
   return is_verified ? 0s : current_time_ - start_time_;
 }
 

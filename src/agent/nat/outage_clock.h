@@ -24,7 +24,13 @@ class OutageClock {
   explicit OutageClock(MonotonicTime current_time)
       : start_time_(current_time), current_time_(current_time) {}
 
-  void advance_to(MonotonicTime current_time);
+  /// Constant time: it runs for every batch of packets.
+  void advance_to(MonotonicTime current_time) {
+    if (current_time > current_time_) {
+      (are_borders_reachable_ ? border_time_ : host_.totals.outage) += current_time - current_time_;
+      current_time_ = current_time;
+    }
+  }
   void set_borders_reachable(bool is_reachable) { are_borders_reachable_ = is_reachable; }
   void set_address_reachable(Ipv4Address address, bool is_reachable);
   void record_stall(Duration duration);
@@ -61,12 +67,18 @@ class OutageClock {
     std::vector<Loss> losses;
     MonotonicTime loss_end_time;
     bool is_reachable = true;
-    /// Engaged once a probe has been answered.
-    std::optional<Duration> unconfirmed_time;
+    /// `border_time_` at the last set_address_reachable. `totals` excludes the time since then.
+    std::optional<Duration> verdict_time;
   };
+
+  Duration get_verdict_age(const Account& account) const {
+    return border_time_ - account.verdict_time.value_or(border_time_);
+  }
 
   MonotonicTime start_time_;
   MonotonicTime current_time_;
+  /// The total time in which the borders were reachable.
+  Duration border_time_{};
   bool are_borders_reachable_ = true;
   Account host_;
   std::map<Ipv4Address, Account> addresses_;
