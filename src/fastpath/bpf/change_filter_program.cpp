@@ -26,6 +26,10 @@ constexpr uint8_t kNetdevFamily = 5;
 constexpr uint8_t kBridgeFamily = 7;
 constexpr uint32_t kPromiscuousFlag = 0x100;
 
+/// Linux trims a notification to the filter's result in place, which would also truncate it for the
+/// listeners that receive it later.
+constexpr uint32_t kWholeBuffer = 0xffff'ffff;
+
 constexpr uint32_t kMaxLinkAttributeCount = 256;
 /// More than fit in one buffer of nftables' notifications.
 constexpr uint32_t kMaxMessageCount = 4096;
@@ -98,12 +102,12 @@ uint32_t apply_change(Function get_effect) {
       const AgentSettings* settings = find_element(settings_map, 0);
       add_rule_kinds(host->rule_states[index], effect.new_rules,
                      settings == nullptr || is_agent_absent(*host, *settings, time_ns));
-      accepted_size = sizeof(nlmsghdr);
+      accepted_size = kWholeBuffer;
     }
     if (GuestWatch* watch =
             effect.may_change_guest ? find_element(guest_watches, watch_index) : nullptr) {
       set_watch_state(*watch, GuestWatch::kDisarmed);
-      accepted_size = sizeof(nlmsghdr);
+      accepted_size = kWholeBuffer;
     }
     return false;
   });
@@ -212,10 +216,12 @@ extern "C" [[gnu::section("socket")]] uint32_t watch_interfaces(__sk_buff* conte
 }
 
 /// For the link notifications of all namespaces. It runs before a moved interface has arrived.
-/// A peer that has a master leads to a switch, which needs other checks of the guest.
+/// A peer that has a master leads to a switch, which needs other checks of the guest. A bridge's
+/// own notifications, which have a family, follow that one and repeat at each change of a port's
+/// state.
 extern "C" [[gnu::section("socket")]] uint32_t watch_veth_peers(__sk_buff* context) {
   LinkMessage message{};
-  if (!load_value(context, 0, message) ||
+  if (!load_value(context, 0, message) || message.body.ifi_family != 0 ||
       load_link_attribute(context, message.header.nlmsg_type == RTM_DELLINK ? IFLA_NEW_IFINDEX
                                                                             : IFLA_MASTER) == 0) {
     return 0;
