@@ -30,6 +30,7 @@ for that pass, and the fast path stays off (`test_guest_of_the_agents_tap_has_no
 
 **Cannot be told apart.** Behind a switch other than a Linux bridge, Linux shows the agent neither the ports nor their changes. A guest with another MAC
 address ends the flows at its first frame; a silent one, or one with the same address, leaves no trace on the agent's TAP.
+`test_clone_behind_a_switch_gets_no_reply_of_a_labeled_guest` is expected to fail.
 
 **Cost.** Replacing the port ends the flows, even if the guest is the same. One `epoll_wait` for each batch in user space, not timed.
 After an operator has deleted an entry of that bridge, replies stop until the agent's next pass.

@@ -9,7 +9,7 @@
 | A silent guest was not pinned before a reboot. | Only an IPv4 packet to the gateway pinned. | Any ARP message pins, and the agent asks for one. | `test_guest_that_sends_nothing_is_pinned_before_a_reboot` |
 | On a host without controllers, another tenant's guest left through a deleted VM's gateway. | The declaration was outdated. | A new device's guest with another MAC address waits for a controller's answer. | `test_host_without_a_controller_accepts_only_the_previous_guest` |
 | The same, after a guest that had sent nothing. The first fix missed this, which was the tester's own case. | There was no MAC address to compare. | Any successor needs an answer from the last 3 s. | `test_host_without_a_controller_accepts_no_successor_of_a_silent_guest` |
-| A clone took over a `vnetN` VM. | See below. | None is possible. | `test_clone_with_the_pinned_mac_address_is_refused`, expected to fail |
+| A clone took over a `vnetN` VM. | See below. | None is possible. | `test_clone_of_a_guest_without_a_label_is_refused` in `test_guest_labels.py`, expected to fail |
 
 ## The watch
 

@@ -10,6 +10,7 @@ The leader then changes it to the declared borders with the
 usual rounds. A union of both would not do: the backup's former members would dilute the quorum.
 
 **Limit.** If neither the controller nor any border that it hears has a newer state than the backup, nothing shows the added borders.
+The same holds for a long hold: `test_restore_keeps_a_long_hold_that_is_newer_than_the_backup` is expected to fail if the only border was down.
 
 **Cost.** After a restore, fences wait for unreachable newer borders until `confirm-down`.
 

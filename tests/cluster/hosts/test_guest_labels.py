@@ -10,6 +10,7 @@ from attachments import FAST_PATH_MODES, declare_vm, get_link, run_ip_commands, 
 from dev_cluster import wait_until
 from guests import (AGENT_FAULTS, FIRST_MAC_ADDRESS, INTERFACE, SECOND_MAC_ADDRESS, VethGuest, attach_guest,
                     receives_text, set_agent_state, wait_for_diagnosis)
+from known_bugs import assert_fixed, mark_known_bug
 from network_namespace import NetworkNamespace
 
 on_one_path = pytest.mark.parametrize("cluster", FAST_PATH_MODES[:1], indirect=True)
@@ -211,3 +212,33 @@ def test_labeled_guest_behind_a_switch_keeps_its_flows_through_a_pause(cluster, 
 
     switch.run_script("ip link set guest0 master br0")
     wait_until(flow.passes_reply)
+
+
+@mark_known_bug("W12", "behind a switch, a successor with the guest's MAC and IP addresses inherits its flows")
+@on_one_path
+def test_clone_behind_a_switch_gets_no_reply_of_a_labeled_guest(cluster, create_namespace):
+    switch = create_switch(cluster, create_namespace(), INTERFACE, guest_id="web")
+    flow = SwitchedGuest(cluster, switch, create_namespace(), FIRST_MAC_ADDRESS).open_flow()
+
+    switch.run_script("ip link delete guest0")
+    wait_for_diagnosis(cluster, "answers no ARP request")
+    clone = SwitchedGuest(cluster, switch, create_namespace(), FIRST_MAC_ADDRESS)
+    clone.open_flow()
+
+    assert_fixed(not clone.captures_reply(flow), "the clone received a reply to its predecessor")
+
+
+@mark_known_bug("W16", "without a guest_id, a clone on a new device uses the VM's gateway")
+@on_one_path
+def test_clone_of_a_guest_without_a_label_is_refused(cluster, create_guest):
+    guest = create_guest("veth7", FIRST_MAC_ADDRESS)
+    declare_guest(cluster, None, "veth7")
+    flow = guest.open_flow()
+
+    run_ip_commands(cluster, "host-0", "link delete veth7")
+    clone = create_guest("veth7", FIRST_MAC_ADDRESS)
+    clone_flow = clone.create_flow()
+    is_accepted = any(clone_flow.passes_request(timeout=0.5) for _ in range(40))
+
+    assert not clone.captures_reply(flow)
+    assert_fixed(not is_accepted, "the clone's request left through the gateway of its predecessor")

@@ -3,20 +3,27 @@
 import contextlib
 import json
 import subprocess
+import time
 
+import pytest
+
+from attachments import UdpFlow
 from dev_cluster import BLOCKNAT, wait_until
+from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import TcpServer
 
 CONTROLLERS = ["controller-0", "controller-1", "controller-2"]
 BORDERS = ["border-0", "border-1", "border-2"]
 
 
-def start_cluster(create_cluster, tmp_path):
-    gateway = dict(name="shop", addresses=["203.0.113.1"], udp_timeout="3s", icmp_timeout="3s", reuse_delay="2s")
+def start_cluster(create_cluster, tmp_path, border_count=3, controller_count=3, udp_timeout="3s"):
+    gateway = dict(name="shop", addresses=["203.0.113.1"], udp_timeout=udp_timeout, icmp_timeout="3s",
+                   reuse_delay="2s")
     vm = dict(name="web", gateway="shop", host="host-0", address="10.0.0.5", interface="v-web")
     manifest_path = tmp_path / "region.json"
     manifest_path.write_text(json.dumps(dict(gateways=[gateway], vms=[vm])))
-    return create_cluster().start("--hosts", 1, "--borders", 3, "-f", manifest_path)
+    return create_cluster().start("--hosts", 1, "--borders", border_count, "--controllers", controller_count,
+                                  "-f", manifest_path)
 
 
 def get_status(cluster):
@@ -81,3 +88,34 @@ def test_restore_after_the_loss_of_every_disk_waits_for_the_operator(create_clus
     server = TcpServer(cluster)
     wait_until(lambda: get_status(cluster).get("blocks", {}).get("leased"), 120, "a lease")
     wait_until(lambda: server.open_pairs("web"), 60, "a TCP connection")
+
+
+@pytest.mark.parametrize("is_border_down", [False, pytest.param(True, marks=mark_known_bug(
+    "N100", "a restore without a quorum misses a long hold that no border has heard of"))])
+def test_restore_keeps_a_long_hold_that_is_newer_than_the_backup(create_cluster, tmp_path, is_border_down):
+    def count_long_holds():
+        return cluster.get_metric("controller-0", "blocknat_controller_long_holds")
+
+    cluster = start_cluster(create_cluster, tmp_path, border_count=1, controller_count=1, udp_timeout="2m")
+    flow = UdpFlow.open(cluster, "web")
+    cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    cluster.run_cli("dev", "pause", "controller-0")
+    for _ in range(3):
+        time.sleep(0.05)  # Replies that are over 10 ms apart make the flow a stream.
+        assert flow.passes_reply(timeout=10)
+    if is_border_down:
+        cluster.run_cli("dev", "power-off", "border-0")
+    cluster.run_cli("dev", "resume", "controller-0")
+    wait_until(count_long_holds, 60, "the report of the stream")
+    if not is_border_down:
+        sequence = get_status(cluster)["revision"]["sequence"]
+        wait_until(lambda: cluster.get_metric("border-0", "blocknat_border_durable_sequence") >= sequence)
+        cluster.run_cli("dev", "power-off", "border-0")
+    cluster.run_cli("dev", "power-off", "controller-0", "host-0")
+    cluster.run_cli("dev", "start", "controller-0", "--disk", "empty")
+
+    cluster.run_cli("backup", "restore", tmp_path / "region.backup", "--yes")
+    cluster.run_cli("dev", "start", "border-0", "host-0")
+
+    wait_until(lambda: get_status(cluster).get("blocks", {}).get("leased"), 120, "a lease")
+    assert_fixed(count_long_holds() > 0, "blocks are granted without the stream's long hold")
