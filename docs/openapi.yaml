@@ -958,6 +958,7 @@ components:
         max_ports_per_vm: {type: integer, default: 0}
         max_flows_per_vm: {type: integer, default: 0}
         max_connection_rate_per_vm: {type: integer, default: 0}
+        max_bandwidth_per_vm: {type: string, description: 'Per second, in kbit, Mbit or Gbit. Absent without a limit.'}
         reuse_delay: {$ref: '#/components/schemas/Duration', default: 60s}
         tcp_established_timeout: {$ref: '#/components/schemas/Duration', default: 7440s}
         stream_reuse_delay: {$ref: '#/components/schemas/Duration', default: 24h}

@@ -250,7 +250,7 @@ void AgentCore::forward_inbound_batch(MonotonicTime current_time) {
   for (const nat::Packet& packet : packets) {
     if (packet.should_forward) {
       ports_.send_packet(packet.port_handle, {packet.data, packet.length});
-    } else if (!packet.was_fragmented) {
+    } else if (!packet.was_fragmented && !packet.has_exceeded_bandwidth) {
       flood_limiter_.record_undelivered_packet({packet.data, packet.length});
     }
   }

@@ -10,7 +10,7 @@ namespace blocknat::config {
 
 /// Maps a numeric manifest key to its field of proto::Gateway.
 struct GatewayOption {
-  enum class Unit { Count, Milliseconds };
+  enum class Unit { Count, Milliseconds, KbitPerSecond };
 
   std::string_view key;
   Unit unit;
@@ -28,6 +28,8 @@ inline constexpr auto kGatewayOptions = [] {
       {"max_flows_per_vm", Count, &Gateway::max_flows_per_vm, &Gateway::set_max_flows_per_vm},
       {"max_connection_rate_per_vm", Count, &Gateway::max_connection_rate_per_vm,
        &Gateway::set_max_connection_rate_per_vm},
+      {"max_bandwidth_per_vm", KbitPerSecond, &Gateway::max_kbit_per_second_per_vm,
+       &Gateway::set_max_kbit_per_second_per_vm},
       {"reuse_delay", Milliseconds, &Gateway::reuse_delay_ms, &Gateway::set_reuse_delay_ms},
       {"stream_reuse_delay", Milliseconds, &Gateway::stream_reuse_delay_ms,
        &Gateway::set_stream_reuse_delay_ms},

@@ -1,6 +1,7 @@
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "base/address.h"
+#include "base/bandwidth.h"
 #include "base/default_ports.h"
 #include "base/prefix.h"
 #include "base/time.h"
@@ -45,6 +46,13 @@ std::uint32_t decode_milliseconds(const ConfigNode& node) {
     node.throw_error(fmt::format("duration {} is too long", quote_input(node.as_string())));
   }
   return static_cast<std::uint32_t>(duration.count());
+}
+
+std::uint32_t decode_option(const ConfigNode& node, GatewayOption::Unit unit) {
+  if (unit == GatewayOption::Unit::KbitPerSecond) {
+    return get_value_or_throw(node, parse_bandwidth(node.as_string()));
+  }
+  return unit == GatewayOption::Unit::Count ? node.as_uint32() : decode_milliseconds(node);
 }
 
 proto::ResourceKind decode_kind(const ConfigNode& node) {
@@ -115,9 +123,7 @@ void decode_node(const ConfigNode& node, const std::string& implied_name, auto& 
 void override_gateway_options(const ConfigNode& node, proto::Gateway& gateway) {
   for (const GatewayOption& option : kGatewayOptions) {
     if (const ConfigNode* value = node.find(option.key)) {
-      (gateway.*option.set_value)(option.unit == GatewayOption::Unit::Count
-                                      ? value->as_uint32()
-                                      : decode_milliseconds(*value));
+      (gateway.*option.set_value)(decode_option(*value, option.unit));
     }
   }
   if (node.find("min_ports_per_vm") == nullptr && gateway.max_ports_per_vm() != 0) {

@@ -1,6 +1,7 @@
 #include <boost/json/value.hpp>
 
 #include "base/address.h"
+#include "base/bandwidth.h"
 #include "base/long_hold_set.h"
 #include "base/time.h"
 #include "config/destination_rules.h"
@@ -80,9 +81,13 @@ json::object encode_resource(const proto::Gateway& gateway) {
   }
   for (const GatewayOption& option : kGatewayOptions) {
     const std::uint32_t value = (gateway.*option.get_value)();
-    object[option.key] = option.unit == GatewayOption::Unit::Count
-                             ? json::value(value)
-                             : json::value(format_milliseconds(value));
+    if (option.unit == GatewayOption::Unit::Count) {
+      object[option.key] = value;
+    } else if (option.unit == GatewayOption::Unit::Milliseconds) {
+      object[option.key] = format_milliseconds(value);
+    } else if (value != 0) {  // Release 0.2.0 rejects the key.
+      object[option.key] = format_bandwidth(value);
+    }
   }
   // Release 0.2.0 rejects the key, so a manifest that does not need it omits it.
   if (get_stream_reuse_delay(gateway) == kDefaultStreamReuseDelay) {

@@ -19,4 +19,6 @@ namespace blocknat {
   return {};
 }
 
+[[gnu::weak]] void throttle_transfer(Ipv4Address /*peer*/, std::size_t /*byte_count*/) {}
+
 }  // namespace blocknat

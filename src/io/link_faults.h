@@ -15,6 +15,8 @@ namespace blocknat {
 struct LinkFault {
   /// Nothing is sent to or received from the peer.
   bool partitioned = false;
+  /// Unless it is 0, each thread sleeps for as long as its datagrams would take at this rate.
+  std::uint16_t throttle_mbit_per_second = 0;
   /// Fraction of the control messages from the peer that are lost, duplicated or reordered.
   float control_fraction = 0;
   /// Fraction of the data packets from the peer that are lost.
@@ -32,5 +34,8 @@ bool has_link_faults();
 
 /// Returns the strongest effects of the rules that match `peer`. Thread-safe, no system call.
 LinkFault find_link_fault(Ipv4Address peer);
+
+/// Applies LinkFault::throttle_mbit_per_second to `byte_count` bytes from or to `peer`.
+void throttle_transfer(Ipv4Address peer, std::size_t byte_count);
 
 }  // namespace blocknat

@@ -17,6 +17,21 @@ std::string get_error(const std::string& text) {
   return request ? "no error" : request.error().message;
 }
 
+TEST(ManifestTest, DecodesAndEncodesTheBandwidthLimit) {
+  const auto make_manifest = [](const std::string& bandwidth) {
+    return "gateways: [{name: a, addresses: [], max_bandwidth_per_vm: " + bandwidth + "}]";
+  };
+  const auto gateway = parse_valid_manifest(make_manifest("2.5gbit")).gateways(0);
+  EXPECT_EQ(gateway.max_kbit_per_second_per_vm(), 2'500'000U);
+  EXPECT_EQ(encode_resource(gateway).at("max_bandwidth_per_vm"), "2500Mbit");
+  EXPECT_FALSE(encode_resource(parse_valid_manifest(make_manifest("0")).gateways(0))
+                   .contains("max_bandwidth_per_vm"));
+  for (const char* bandwidth : {"100", "1MB", "-1Mbit", "0.5kbit", "4001Gbit", "infMbit", "[1]"}) {
+    EXPECT_THAT(get_error(make_manifest(bandwidth)), HasSubstr("max_bandwidth_per_vm"))
+        << bandwidth;
+  }
+}
+
 TEST(ManifestTest, FillsInDefaults) {
   const auto request = parse_valid_manifest(kSampleRegion);
   EXPECT_EQ(request.borders(1).underlay_port(), 6081);

@@ -88,6 +88,7 @@ enum class FaultAction : std::uint8_t {
   Partition,
   DropUpdates,
   DropPackets,
+  Throttle,
   MoveAddress,
   ReplaceVms
 };
@@ -112,6 +113,7 @@ struct Fault {
   RestartDisk disk = RestartDisk::Keep;
   std::vector<PeerKind> peers;
   double fraction = 1;
+  std::uint16_t mbit_per_second = 0;
   /// `tenants` or `from_tenants`.
   std::uint32_t group_index = 0;
   std::uint32_t destination_group_index = 0;

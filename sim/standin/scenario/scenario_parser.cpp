@@ -243,6 +243,8 @@ void check_fault_keys(const ConfigNode& node, FaultAction action) {
     keys.emplace_back("from");
   } else if (action == FaultAction::DropUpdates || action == FaultAction::DropPackets) {
     keys.emplace_back("fraction");
+  } else if (action == FaultAction::Throttle) {
+    keys.emplace_back("mbit_per_second");
   }
   node.check_keys(keys);
 }
@@ -292,6 +294,9 @@ void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& 
     }
   }
   fault.fraction = read_number(node, "fraction", 1).value_or(1);
+  if (fault.action == FaultAction::Throttle) {
+    fault.mbit_per_second = node.at("mbit_per_second").as_uint32(1, UINT16_MAX);
+  }
 }
 
 Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::string& file_name) {
@@ -299,7 +304,7 @@ Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::
   const ConfigNode& action = node.at("action");
   fault.action = static_cast<FaultAction>(
       action.as_choice({"kill", "crash", "pause", "partition", "drop_updates", "drop_packets",
-                        "move_address", "replace_vms"}));
+                        "throttle", "move_address", "replace_vms"}));
   fault.description = action.as_string();
   check_fault_keys(node, fault.action);
   fault.start = decode_duration(node.at("at"));

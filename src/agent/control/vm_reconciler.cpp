@@ -50,6 +50,7 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
           .max_ports_per_vm = gateway.max_ports_per_vm(),
           .max_flows_per_vm = gateway.max_flows_per_vm(),
           .max_connection_rate_per_vm = gateway.max_connection_rate_per_vm(),
+          .max_kbit_per_second_per_vm = gateway.max_kbit_per_second_per_vm(),
           .reuse_delay = gateway.reuse_delay_ms() * 1ms,
           .stream_reuse_delay = get_stream_reuse_delay(gateway),
           .tcp_established_timeout = gateway.tcp_established_timeout_ms() * 1ms,

@@ -51,6 +51,9 @@ BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
              load_shared(vm->rate_limiter_full_ns) + vm->connection_interval_ns >
                  context->time_ns + kRateBurstNs) {
     context->refusal_reason = RefusalReason::VmRateLimit;
+  } else if (VmLimits* const limits = find_vm_limits(*context);
+             limits != nullptr && !take_overload_token(*limits, context->time_ns)) {
+    context->refusal_reason = RefusalReason::Overloaded;
   } else {
     return 1;
   }

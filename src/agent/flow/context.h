@@ -1,10 +1,11 @@
 #pragma once
 
-// The inputs and results of the flow code, and the four functions that it needs from its caller.
+// The inputs and results of the flow code, and the five functions that it needs from its caller.
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/layout.h"
 #include "agent/flow/tracked_words.h"
+#include "agent/flow/vm_limits.h"
 #include "packet/tcp_options.h"
 #include "packet/tcp_tracking.h"
 
@@ -37,6 +38,8 @@ struct TableView {
   VmState* state = nullptr;
   Bucket* tables[2] = {};
   FlowListener* listener = nullptr;
+  /// Null while the VM has no limit in force.
+  VmLimits* limits = nullptr;
 };
 #endif
 
@@ -92,6 +95,8 @@ constexpr bool needs_tcp_options(uint8_t tcp_flags) {
 #ifdef __bpf__
 // A BPF program defines these.
 inline VmState* find_vm_state(const Context& context);
+/// May return null if the VM has no limit in force.
+inline VmLimits* find_vm_limits(const Context& context);
 /// Returns null if the table does not exist or has no such bucket.
 inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index);
 /// Called with `context.flow` for a VM with a flow log.
@@ -101,6 +106,9 @@ inline void signal_agent(const Context& context);
 #else
 inline VmState* find_vm_state(const Context& context) {
   return context.view->state;
+}
+inline VmLimits* find_vm_limits(const Context& context) {
+  return context.view->limits;
 }
 inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index) {
   return context.view->tables[table] + bucket_index;

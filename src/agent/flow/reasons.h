@@ -20,7 +20,7 @@ enum class RefusalReason : uint8_t {
   VmRateLimit,
   FlowTableFull,
   ForbiddenDestination,
-  /// The agent has more packets than it can translate, and serves the existing flows first.
+  /// The host or a border is overloaded, and the VM is among those that open the most flows.
   Overloaded,
   /// A UDP or ICMP flow, while the blocks on hand and the free ones await the end of a probation.
   BlockProbation,

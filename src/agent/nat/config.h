@@ -38,10 +38,11 @@ struct GatewayConfig {
   std::uint32_t block_size = 64;
   /// The floor in force, which is below the declared one if the floors do not fit the pool.
   std::uint32_t min_ports_per_vm = 64;
-  /// For the following three limits, 0 means unlimited.
+  /// For the following four limits, 0 means unlimited.
   std::uint32_t max_ports_per_vm = 0;
   std::uint32_t max_flows_per_vm = 0;
   std::uint32_t max_connection_rate_per_vm = 0;
+  std::uint32_t max_kbit_per_second_per_vm = 0;
   Duration reuse_delay = 60s;
   Duration stream_reuse_delay = kDefaultStreamReuseDelay;
   Duration tcp_established_timeout = 7440s;

@@ -19,6 +19,7 @@ class FlowTables {
 
   flow::VmState& get_state() const { return *view_.state; }
   const flow::TableView& get_view() const { return view_; }
+  void set_view_limits(flow::VmLimits* limits) { view_.limits = limits; }
   /// Returns a context without a packet, at the host's current time.
   flow::Context make_context() const {
     flow::Context context{};

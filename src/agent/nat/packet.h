@@ -56,6 +56,8 @@ struct Packet {
   bool should_forward = false;
   /// Output for an inbound packet: true if its fragments were passed to the sink.
   bool was_fragmented = false;
+  /// Output for an inbound packet: true if it has a flow, and a bandwidth limit has dropped it.
+  bool has_exceeded_bandwidth = false;
 };
 
 inline Packet make_packet(std::span<std::uint8_t> bytes, LeaseId lease_id = {}) {

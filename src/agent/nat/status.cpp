@@ -37,7 +37,8 @@ std::string_view to_string(DropReason reason) {
   constexpr std::string_view kNames[] = {
       "unknown_vm",        "spoofed_source",   "ttl_expired",         "mtu_exceeded",
       "no_flow",           "unsolicited",      "held_tuple",          "lease_mismatch",
-      "tcp_out_of_window", "invalid_fragment", "incomplete_datagram", "flow_contended"};
+      "tcp_out_of_window", "invalid_fragment", "incomplete_datagram", "flow_contended",
+      "bandwidth_limit",   "fair_share"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(DropReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }

@@ -34,6 +34,10 @@ enum class DropReason : std::uint8_t {
   IncompleteDatagram,
   /// Other CPUs changed the flow during every attempt to update it.
   FlowContended,
+  /// Above `max_bandwidth_per_vm`.
+  BandwidthLimit,
+  /// Above the VM's share of a congested uplink.
+  FairShare,
   Count,
 };
 
@@ -101,7 +105,7 @@ struct VmStatus {
   RefusalReason last_refusal_reason = RefusalReason::PoolExhausted;
   Endpoint last_refused_destination;
   MonotonicTime last_refusal_time;
-  /// The guest's packets that this agent could not parse.
+  /// The guest's packets that this agent could not parse, or that exceeded a bandwidth limit.
   DropRecords drops;
 };
 

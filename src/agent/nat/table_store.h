@@ -1,10 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
-#include "agent/flow/layout.h"
+#include "agent/flow/vm_limits.h"
 #include "agent/nat/config.h"
 #include "base/result.h"
 
@@ -20,6 +21,9 @@ class TableStore {
   /// Returns memory that was zeroed at first and stays valid, or null if `vm_index` exceeds the
   /// store's capacity.
   virtual flow::VmState* find_state(VmIndex vm_index) = 0;
+  /// The same for a `vm_index` within the capacity. Only a store that kernel programs share needs
+  /// to keep the limits for a successor.
+  virtual flow::VmLimits& get_limits(VmIndex vm_index) { return private_limits_[vm_index]; }
 
   /// Starts to create a zeroed table numbered `table` (0 or 1). Returns null until kernel programs
   /// can reach it, so the caller repeats the call with the same arguments.
@@ -37,6 +41,9 @@ class TableStore {
   virtual void set_lease_owners(LeaseId /*lease_id*/, std::span<const VmIndex> /*owners*/) {}
   /// Forgets the leases of an earlier process that set_lease_owners has not named since.
   virtual void finish_recovery() {}
+
+ private:
+  std::map<VmIndex, flow::VmLimits> private_limits_;
 };
 
 }  // namespace blocknat::nat

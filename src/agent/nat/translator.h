@@ -10,6 +10,7 @@
 
 #include "agent/nat/host_services.h"
 #include "agent/nat/lease_table.h"
+#include "agent/nat/vm.h"
 #include "agent/nat/vm_registry.h"
 
 namespace blocknat::nat {
@@ -48,6 +49,14 @@ class Translator {
   /// Removes the gateway's VMs. Their leases are released when their holds have ended.
   void remove_gateway(GatewayId gateway_id, MonotonicTime current_time);
   void set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time);
+  /// Calls `update` for each VM that has a guest.
+  void update_limits(const LimitUpdater& update) {
+    vms_.visit_all_vms([&](Vm& vm) {
+      if (vm.has_guest()) {
+        vm.update_limits(update);
+      }
+    });
+  }
   /// While false, a connection that needs another block is refused at once. Initially true.
   void set_control_plane_reachable(bool is_reachable, MonotonicTime current_time);
 

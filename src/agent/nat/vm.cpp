@@ -51,6 +51,7 @@ Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& sta
       identification_count_(state.identification_count) {
   if (state.vm_id == 0) {
     state = {};
+    limits_ = {};
     state.hash_seed = host.random();
     state.guest_generation = static_cast<std::uint32_t>(mix_bits(state.hash_seed));
     state.swept_ns = host.get_time_ns();
@@ -180,6 +181,9 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
   state.max_destination_count =
       static_cast<std::int32_t>(std::min<std::uint32_t>(gateway.max_ports_per_vm, INT32_MAX));
   state.has_flow_log = gateway.flow_log;
+  update_limits([&](const flow::VmState& /*state*/, flow::VmLimits& limits) {
+    flow::set_max_bandwidth(limits, gateway.max_kbit_per_second_per_vm);
+  });
   const std::uint32_t rate = gateway.max_connection_rate_per_vm;
   state.connection_interval_ns = rate != 0 ? static_cast<std::uint32_t>(1s / 1ns) / rate : 0;
   flow::store_shared(state.denied_destination_count,
@@ -187,6 +191,11 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
   update_live_count();
   update_flow_limit();
   request_evaluation();
+}
+
+void Vm::update_limits(const LimitUpdater& update) {
+  update(get_state(), limits_);
+  tables_.set_view_limits(get_active_limits(limits_, host_.get_time_ns()));
 }
 
 void Vm::set_pool_status(const PoolStatus& status) {

@@ -15,6 +15,7 @@
 #include "agent/nat/sweep.h"
 #include "agent/nat/table_sizer.h"
 #include "agent/nat/verified_flows.h"
+#include "agent/nat/vm_limiter.h"
 #include "base/token_bucket.h"
 #include "packet/build.h"
 
@@ -35,6 +36,7 @@ class Vm final : public flow::FlowListener {
   void reset_remaining_connections();
   void set_gateway(const GatewayConfig& gateway);
   void set_pool_status(const PoolStatus& status);
+  void update_limits(const LimitUpdater& update);
   /// Returns true if the VM has no guest and no record.
   bool is_finished() const;
   void destroy_tables();
@@ -210,6 +212,7 @@ class Vm final : public flow::FlowListener {
   bool is_out_of_ports_ = false;
   TokenBucket remote_error_limiter_;
   DropRecords drops_;
+  flow::VmLimits& limits_ = host_.store.get_limits(index_);
 };
 
 /// Returns the key under which the flow code knows a TCP, UDP or ICMP echo packet.

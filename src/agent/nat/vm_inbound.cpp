@@ -173,6 +173,11 @@ void Vm::finish_inbound(Packet& packet) {
     host_.count_drop(DropReason::UnknownVm);
     return;
   }
+  if (exceeds_bandwidth(tables_.get_view(), kInbound, host_.get_time_ns(), packet.length))
+      [[unlikely]] {
+    packet.has_exceeded_bandwidth = true;
+    return;
+  }
   packet.vm_index = index_;
   packet.port_handle = config_.port_handle;
   ++host_.counters.inbound_packets;

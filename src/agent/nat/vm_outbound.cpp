@@ -204,6 +204,10 @@ void Vm::translate_outbound_fragment(const Packet& fragment) {
 }
 
 void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
+  if (exceeds_bandwidth(tables_.get_view(), kOutbound, context.time_ns, packet.length))
+      [[unlikely]] {
+    return;
+  }
   packet.should_forward = true;
   packet.lease_id = LeaseId(context.flow.lease_id);
   ++host_.counters.outbound_packets;

@@ -58,6 +58,7 @@ VmStatus Vm::get_status() const {
       .drops = drops_};
   std::copy_n(state.refusals, status.refusals.values.size(), status.refusals.values.begin());
   read_traffic_counters(state, status);
+  add_bandwidth_drops(limits_, status.drops);
   return status;
 }
 
@@ -77,6 +78,7 @@ void Vm::add_counters(TranslatorCounters& counters) const {
   counters.live_flow_count += status.live_flow_count;
   counters.held_tuple_count += status.held_tuple_count;
   counters.idle_expired_flows += status.idle_expired_flows;
+  add_bandwidth_drops(limits_, counters.drops);
   std::ranges::transform(counters.refusals.values, status.refusals.values,
                          counters.refusals.values.begin(), std::plus());
 }

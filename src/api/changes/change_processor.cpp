@@ -116,6 +116,13 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
                             "a suspension, denied_destinations and additional_prefixes need the "
                             "feature vm_policy: upgrade the nodes that `blocknat status` names"));
   }
+  if (!has_feature(options.enabled_features, Feature::BandwidthLimits) &&
+      std::ranges::any_of(decoded->gateways(), &proto::Gateway::max_kbit_per_second_per_vm)) {
+    return tl::make_unexpected(
+        make_error_response(ErrorCode::Conflict,
+                            "max_bandwidth_per_vm needs the feature bandwidth_limits: upgrade the "
+                            "nodes that `blocknat status` names"));
+  }
   if (!has_feature(options.enabled_features, Feature::GuestIds) &&
       std::ranges::any_of(decoded->vms(), [](const auto& vm) { return !vm.guest_id().empty(); })) {
     return tl::make_unexpected(make_error_response(

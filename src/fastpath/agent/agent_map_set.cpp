@@ -1,5 +1,6 @@
 #include "fastpath/agent/agent_map_set.h"
 
+#include "agent/flow/vm_limits.h"
 #include "fastpath/agent/pinned_regions.h"
 #include "fastpath/bpf/host_watch.h"
 
@@ -40,6 +41,7 @@ Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
       {"lease_owners", &AgentMapSet::lease_owners,
        define_hash<std::uint64_t, LeaseOwners>(kMaxLeaseCount)},
       {"vm_states", &AgentMapSet::vm_states, define_array<flow::VmState>(kMaxVmCount)},
+      {"vm_limits", &AgentMapSet::vm_limits, define_array<flow::VmLimits>(kMaxVmCount)},
       {"vm_tables",
        &AgentMapSet::vm_tables,
        {.type = BPF_MAP_TYPE_ARRAY_OF_MAPS,

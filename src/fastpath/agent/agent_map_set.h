@@ -26,6 +26,7 @@ struct AgentMapSet {
   BpfMap interface_owners;
   BpfMap lease_owners;
   BpfMap vm_states;
+  BpfMap vm_limits;
   BpfMap vm_tables;
   BpfMap counters;
   BpfMap program_counters;

@@ -14,6 +14,9 @@ class KernelTableStore final : public RegionTableStore {
 
   std::vector<nat::VmIndex> list_vms() override;
   flow::VmState* find_state(nat::VmIndex vm_index) override;
+  flow::VmLimits& get_limits(nat::VmIndex vm_index) override {
+    return maps_.vm_limits.get_elements<flow::VmLimits>()[vm_index];
+  }
   void set_lease_owners(LeaseId lease_id, std::span<const nat::VmIndex> owners) override;
   void finish_recovery() override;
 

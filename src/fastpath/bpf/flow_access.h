@@ -47,6 +47,7 @@ struct PacketState {
 BLOCKNAT_BPF_MAP(packet_state, BPF_MAP_TYPE_PERCPU_ARRAY, blocknat::fastpath::PacketState, 1, 0);
 // The daemon creates and pins each map that is declared like these.
 BLOCKNAT_SHARED_MAP(vm_states, uint32_t, blocknat::flow::VmState);
+BLOCKNAT_SHARED_MAP(vm_limits, uint32_t, blocknat::flow::VmLimits);
 // An array of maps, with each VM's two tables.
 BLOCKNAT_SHARED_MAP(vm_tables, uint32_t, void);
 BLOCKNAT_SHARED_MAP(program_counters, uint32_t, blocknat::fastpath::ProgramCounters);
@@ -67,6 +68,10 @@ namespace blocknat::flow {
 
 inline VmState* find_vm_state(const Context& context) {
   return fastpath::find_element(vm_states, context.vm_index);
+}
+
+inline VmLimits* find_vm_limits(const Context& context) {
+  return fastpath::find_element(vm_limits, context.vm_index);
 }
 
 inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index) {

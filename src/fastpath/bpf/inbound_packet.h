@@ -2,6 +2,7 @@
 
 // Translates a border's tunnel packet, and sends it to the VM that has its flow.
 
+#include "fastpath/bpf/bandwidth_limit.h"
 #include "fastpath/bpf/control_frames.h"
 #include "fastpath/bpf/packet_input.h"
 #include "fastpath/bpf/stale_peer.h"
@@ -53,6 +54,9 @@ inline int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32
   }
   if (!is_port_unchanged(*port, state)) {
     return handle_changed_port(state);
+  }
+  if (exceeds_bandwidth<Direction::Inbound>(buffer, state)) {
+    return kDrop;
   }
   if (!rewrite_packet<Direction::Inbound>(buffer, state, settings.max_segment_size) ||
       !decapsulate(buffer)) {

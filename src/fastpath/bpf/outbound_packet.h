@@ -3,6 +3,7 @@
 // Translates a VM's packet, and sends it to a border or straight to the fabric.
 
 #include "agent/flow/port_search.h"
+#include "fastpath/bpf/bandwidth_limit.h"
 #include "fastpath/bpf/border_failover.h"
 #include "fastpath/bpf/guest_checksum.h"
 #include "fastpath/bpf/packet_input.h"
@@ -186,6 +187,9 @@ inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const Vm
   }
   if (!is_port_unchanged(port, state)) {
     return handle_changed_port(state);
+  }
+  if (exceeds_bandwidth<Direction::Outbound>(buffer, state)) {
+    return kDrop;
   }
   if (!rewrite_packet<Direction::Outbound>(buffer, state, settings.max_segment_size)) {
     return drop_packet();

@@ -194,6 +194,9 @@ void DatagramSocket::split_message(mmsghdr& message) {
 
 void DatagramSocket::accept_datagram(const Datagram& datagram) {
   const LinkFault fault = find_link_fault(datagram.peer.address);
+  if (fault.throttle_mbit_per_second != 0) [[unlikely]] {
+    throttle_transfer(datagram.peer.address, datagram.bytes.size());
+  }
   if (!fault.partitioned && !loss_random_.draw_bool(fault.packet_fraction)) {
     received_.push_back(datagram);
   }
@@ -229,6 +232,9 @@ void DatagramSocket::send_datagrams(std::span<const Datagram> datagrams) {
   std::erase_if(deliverable, [](const Datagram& datagram) {
     return find_link_fault(datagram.peer.address).partitioned;
   });
+  for (const Datagram& datagram : deliverable) {
+    throttle_transfer(datagram.peer.address, datagram.bytes.size());
+  }
   send_to_socket(deliverable);
 }
 

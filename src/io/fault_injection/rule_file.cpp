@@ -6,7 +6,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <thread>
 
+#include "io/clock.h"
 #include "io/file_descriptor.h"
 
 namespace blocknat {
@@ -91,11 +93,27 @@ LinkFault find_link_fault(Ipv4Address peer) {
     const std::uint64_t difference = rule.prefix.get_value() ^ peer.get_value();
     if (difference >> (32 - rule.prefix_length) == 0) {
       result.partitioned |= rule.fault.partitioned;
+      result.throttle_mbit_per_second =
+          std::max(result.throttle_mbit_per_second, rule.fault.throttle_mbit_per_second);
       result.control_fraction = std::max(result.control_fraction, rule.fault.control_fraction);
       result.packet_fraction = std::max(result.packet_fraction, rule.fault.packet_fraction);
     }
   }
   return result;
+}
+
+void throttle_transfer(Ipv4Address peer, std::size_t byte_count) {
+  // The credit makes up for a late wake-up, so that the rate does not depend on the machine's load.
+  constexpr Duration kMaxCredit = 5ms;
+  constexpr Duration kMinSleepDuration = 100us;
+  thread_local MonotonicTime end_time;
+  if (const unsigned rate = find_link_fault(peer).throttle_mbit_per_second; rate != 0) {
+    const MonotonicTime current_time = get_monotonic_time();
+    end_time = std::max(end_time, current_time - kMaxCredit) + Duration(byte_count * 8000 / rate);
+    if (end_time > current_time + kMinSleepDuration) {
+      std::this_thread::sleep_for(end_time - current_time);
+    }
+  }
 }
 
 }  // namespace blocknat

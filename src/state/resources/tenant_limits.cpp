@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bandwidth.h"
 #include "state/resources/defaults.h"
 
 namespace blocknat {
@@ -14,8 +15,9 @@ using proto::Gateway;
 
 /// What the operator's value of a field is to the tenant.
 enum class Bound {
-  /// 0 is no limit.
+  /// For these two, 0 is no limit.
   MaxCount,
+  MaxBandwidth,
   /// 0 is the lowest value.
   MaxReservation,
   MaxDuration,
@@ -36,6 +38,8 @@ constexpr Limit kLimits[] = {
      &Gateway::set_max_flows_per_vm},
     {"max_connection_rate_per_vm", Bound::MaxCount, &Gateway::max_connection_rate_per_vm,
      &Gateway::set_max_connection_rate_per_vm},
+    {"max_bandwidth_per_vm", Bound::MaxBandwidth, &Gateway::max_kbit_per_second_per_vm,
+     &Gateway::set_max_kbit_per_second_per_vm},
     {"min_ports_per_vm", Bound::MaxReservation, &Gateway::min_ports_per_vm,
      &Gateway::set_min_ports_per_vm},
     {"reuse_delay", Bound::MinDuration, &Gateway::reuse_delay_ms, &Gateway::set_reuse_delay_ms},
@@ -60,7 +64,7 @@ void copy_limits(const Gateway& source, Gateway& destination) {
 }
 
 bool is_within_bound(Bound bound, std::uint32_t value, std::uint32_t operator_value) {
-  if (bound == Bound::MaxCount) {
+  if (bound == Bound::MaxCount || bound == Bound::MaxBandwidth) {
     return operator_value == 0 || (value != 0 && value <= operator_value);
   }
   return bound == Bound::MinDuration ? value >= operator_value : value <= operator_value;
@@ -70,7 +74,10 @@ std::string format_value(Bound bound, std::uint32_t value) {
   if (bound == Bound::MaxDuration || bound == Bound::MinDuration) {
     return format_duration(value * 1ms);
   }
-  return bound == Bound::MaxCount && value == 0 ? "0 (no limit)" : std::to_string(value);
+  if (value == 0 && bound != Bound::MaxReservation) {
+    return "0 (no limit)";
+  }
+  return bound == Bound::MaxBandwidth ? format_bandwidth(value) : std::to_string(value);
 }
 
 Status check_limits(const Gateway& values, const Gateway& operator_values) {

@@ -82,12 +82,17 @@ struct LimitCase {
   std::string looser_value;
 };
 
-const LimitCase kLimitCases[] = {
-    {"max_ports_per_vm", "128", "256", "257"},      {"max_flows_per_vm", "49", "50", "51"},
-    {"max_connection_rate_per_vm", "1", "50", "0"}, {"min_ports_per_vm", "0", "32", "33"},
-    {"reuse_delay", "100s", "90s", "89s"},          {"stream_reuse_delay", "27h", "26h", "25h"},
-    {"tcp_established_timeout", "1m", "1h", "61m"}, {"tcp_transitory_timeout", "10s", "20s", "21s"},
-    {"udp_timeout", "10s", "20s", "21s"},           {"icmp_timeout", "10s", "20s", "21s"}};
+const LimitCase kLimitCases[] = {{"max_bandwidth_per_vm", "500kbit", "1Mbit", "0"},
+                                 {"max_ports_per_vm", "128", "256", "257"},
+                                 {"max_flows_per_vm", "49", "50", "51"},
+                                 {"max_connection_rate_per_vm", "1", "50", "0"},
+                                 {"min_ports_per_vm", "0", "32", "33"},
+                                 {"reuse_delay", "100s", "90s", "89s"},
+                                 {"stream_reuse_delay", "27h", "26h", "25h"},
+                                 {"tcp_established_timeout", "1m", "1h", "61m"},
+                                 {"tcp_transitory_timeout", "10s", "20s", "21s"},
+                                 {"udp_timeout", "10s", "20s", "21s"},
+                                 {"icmp_timeout", "10s", "20s", "21s"}};
 
 TEST_F(TenantLimitsTest, HasACaseForEveryGatewayOption) {
   for (const config::GatewayOption& option : config::kGatewayOptions) {

@@ -147,10 +147,13 @@ Status NodeFaults::update_link_rules(const NodeSpec& node) {
       losses.control_fraction = std::max<float>(losses.control_fraction, fault->fraction);
     } else if (fault->action == FaultAction::DropPackets) {
       losses.packet_fraction = std::max<float>(losses.packet_fraction, fault->fraction);
+    } else if (fault->action == FaultAction::Throttle) {
+      losses.throttle_mbit_per_second = fault->mbit_per_second;
     }
   }
   std::vector<LinkFaultRule> rules;
-  if (losses.control_fraction > 0 || losses.packet_fraction > 0) {
+  if (losses.control_fraction > 0 || losses.packet_fraction > 0 ||
+      losses.throttle_mbit_per_second != 0) {
     rules.push_back({.prefix_length = 0, .fault = losses});
   }
   for (const PeerKind peer : list_partitioned_peers(node)) {
@@ -182,7 +185,8 @@ void NodeFaults::move_rules_to_fabric(const NodeSpec& node, std::vector<LinkFaul
     fabric_faults_.set_rules(layout.uplinks[&node - layout.borders.data()].endpoint.address, rules);
   }
   for (LinkFaultRule& rule : rules) {
-    rule.fault = {.control_fraction = rule.fault.control_fraction};
+    rule.fault = {.throttle_mbit_per_second = rule.fault.throttle_mbit_per_second,
+                  .control_fraction = rule.fault.control_fraction};
   }
 }
 

@@ -143,7 +143,7 @@ bool needs_test_programs(const RunContext& context) {
          std::ranges::any_of(context.plan.scenario.faults, [](const Fault& fault) {
            return fault.action == FaultAction::Partition ||
                   fault.action == FaultAction::DropUpdates ||
-                  fault.action == FaultAction::DropPackets;
+                  fault.action == FaultAction::DropPackets || fault.action == FaultAction::Throttle;
          });
 }
 
