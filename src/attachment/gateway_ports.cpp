@@ -15,6 +15,7 @@ namespace blocknat::attachment {
 namespace {
 
 constexpr std::string_view kNatPrefix = "bnat";
+constexpr std::string_view kStandbySuffix = " standby";
 /// A single failure is expected: an interface in the rules can disappear before nft runs.
 constexpr unsigned kMaxFailureCount = 3;
 constexpr Duration kRuleRetryInterval = 1s;
@@ -22,14 +23,15 @@ constexpr Duration kRuleRetryInterval = 1s;
 struct PortSettings {
   /// Returns the port's alias, which is set last, and so marks a complete port with these settings.
   std::string describe() const {
-    return fmt::format("blocknat gateway: vm_address={} mtu={} vlan={}", to_string(vm_address),
-                       pair.mtu, vlan_id);
+    return fmt::format("blocknat gateway: vm_address={} mtu={} vlan={}{}", to_string(vm_address),
+                       pair.mtu, vlan_id, is_standby ? kStandbySuffix : "");
   }
 
   VethPairOptions pair;
   Ipv4Address vm_address;
   /// 0 unless the bridge filters VLANs.
   std::uint16_t vlan_id = 0;
+  bool is_standby = false;
 };
 
 std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::PortRequests& requests,
@@ -43,7 +45,8 @@ std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::PortRequ
                  .peer_name = fmt::format("{}{}", kNatPrefix, interface_index),
                  .mtu = link.mtu,
                  .bridge_index = link.master_index},
-        .vm_address = request.vm_address};
+        .vm_address = request.vm_address,
+        .is_standby = request.is_standby};
     if (const Link* bridge = links.find_by_index(link.master_index);
         bridge != nullptr && bridge->filters_vlans) {
       if (!vlan_ids) {
@@ -55,7 +58,7 @@ std::map<unsigned, PortSettings> make_port_settings(const GatewayPorts::PortRequ
   return ports;
 }
 
-/// The port may have another MTU than `settings`.
+/// The port may have another MTU and `is_standby` than `settings`.
 std::optional<VethPair> find_complete_port(PortSettings settings, const LinkTable& links) {
   const Link* port = links.find_by_name(settings.pair.name);
   const Link* peer = links.find_by_name(settings.pair.peer_name);
@@ -64,6 +67,7 @@ std::optional<VethPair> find_complete_port(PortSettings settings, const LinkTabl
     return std::nullopt;
   }
   settings.pair.mtu = port->mtu;
+  settings.is_standby = port->alias.ends_with(kStandbySuffix);
   if (port->alias != settings.describe()) {
     return std::nullopt;
   }
@@ -71,20 +75,24 @@ std::optional<VethPair> find_complete_port(PortSettings settings, const LinkTabl
 }
 
 /// Keeps the port, because a new one would not forward until STP has passed its forward delays.
-Result<VethPair> update_mtu(VethPair pair, const PortSettings& settings, const LinkTable& links) {
-  if (links.find_by_index(pair.index)->mtu != settings.pair.mtu ||
-      links.find_by_index(pair.peer_index)->mtu != settings.pair.mtu) {
-    BLOCKNAT_RETURN_IF_ERROR(set_link_mtu(pair.peer_index, settings.pair.mtu));
-    BLOCKNAT_RETURN_IF_ERROR(set_link_mtu(pair.index, settings.pair.mtu));
-    BLOCKNAT_RETURN_IF_ERROR(set_link_alias(pair.index, settings.describe()));
+Result<VethPair> update_port(VethPair pair, const PortSettings& settings, const LinkTable& links) {
+  if (links.find_by_index(pair.index)->alias == settings.describe() &&
+      links.find_by_index(pair.peer_index)->mtu == settings.pair.mtu) {
+    return pair;
   }
+  if (settings.pair.bridge_index != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(lock_bridge_port(pair.index, !settings.is_standby));
+  }
+  BLOCKNAT_RETURN_IF_ERROR(set_link_mtu(pair.peer_index, settings.pair.mtu));
+  BLOCKNAT_RETURN_IF_ERROR(set_link_mtu(pair.index, settings.pair.mtu));
+  BLOCKNAT_RETURN_IF_ERROR(set_link_alias(pair.index, settings.describe()));
   return pair;
 }
 
 Result<VethPair> create_port(const PortSettings& settings) {
   BLOCKNAT_ASSIGN_OR_RETURN(pair, create_veth_pair(settings.pair));
   if (settings.pair.bridge_index != 0) {
-    BLOCKNAT_RETURN_IF_ERROR(lock_bridge_port(pair.index));
+    BLOCKNAT_RETURN_IF_ERROR(lock_bridge_port(pair.index, !settings.is_standby));
   }
   if (settings.vlan_id != 0) {
     BLOCKNAT_RETURN_IF_ERROR(set_port_vlan(pair.index, settings.vlan_id));
@@ -102,8 +110,8 @@ Result<VethPair> ensure_port(const PortSettings& settings, const Link& vm_link,
   }
   const std::optional<VethPair> existing = find_complete_port(settings, links);
   BLOCKNAT_ASSIGN_OR_RETURN(
-      pair, existing ? update_mtu(*existing, settings, links) : create_port(settings));
-  if (vm_link.master_index != 0) {
+      pair, existing ? update_port(*existing, settings, links) : create_port(settings));
+  if (vm_link.master_index != 0 && !settings.is_standby) {
     BLOCKNAT_RETURN_IF_ERROR(
         add_bridge_entry(pair.index, get_transit_mac_address(pair.index), BridgeEntry::Static));
   }
@@ -159,6 +167,11 @@ GatewayPorts::PortIndexes GatewayPorts::reconcile_ports(const PortRequests& requ
   std::vector<GatewayConnection> connections;
   for (const auto& [interface_index, settings] : ports) {
     const Link& vm_link = *links.find_by_index(interface_index);
+    if (settings.is_standby) {
+      // After a failure, the VM's first rule waits for a new port.
+      std::ignore = ensure_port(settings, vm_link, links);
+      continue;
+    }
     indexes[interface_index] =
         ensure_port(settings, vm_link, links).and_then([&](VethPair pair) -> Result<unsigned> {
           BLOCKNAT_ASSIGN_OR_RETURN(

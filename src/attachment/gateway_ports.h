@@ -26,6 +26,8 @@ class GatewayPorts {
     bool is_released = false;
     bool is_routed = false;
     MacAddress guest_mac_address{};
+    /// The port has no rules and passes nothing. It only waits for STP before the VM needs it.
+    bool is_standby = false;
   };
   /// By the index of the VM's interface.
   using PortRequests = std::map<unsigned, PortRequest>;

@@ -422,6 +422,10 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
           .is_released = !uses_port,
           .is_routed = binding->is_routed,
           .guest_mac_address = get_guest(*state.vm).guest_mac_address};
+    } else if (const Link* bridge = links.find_by_index(binding->bridge_index);
+               bridge != nullptr && bridge->has_stp && !is_own_tap(*state.vm)) {
+      requests[binding->interface_index] = {.vm_address = Ipv4Address(state.vm->address()),
+                                            .is_standby = true};
     }
   }
   const GatewayPorts::PortIndexes ports = gateway_ports_.reconcile_ports(requests, links, policy);

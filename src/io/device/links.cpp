@@ -27,11 +27,14 @@ void parse_link_info(const nlattr* info, Link& link) {
         read_value<std::uint8_t>(find_nested_attribute(options, IFLA_TUN_PERSIST)) != 0;
   }
   if (link.kind == "bridge") {
-    const auto read_option = [options = find_nested_attribute(info, IFLA_INFO_DATA)](int type) {
+    const nlattr* options = find_nested_attribute(info, IFLA_INFO_DATA);
+    const auto read_option = [options](int type) {
       return read_value<std::uint8_t>(find_nested_attribute(options, type)) != 0;
     };
     link.filters_vlans = read_option(IFLA_BR_VLAN_FILTERING);
     link.calls_iptables = read_option(IFLA_BR_NF_CALL_IPTABLES);
+    link.has_stp =
+        read_value<std::uint32_t>(find_nested_attribute(options, IFLA_BR_STP_STATE)) != 0;
   }
 }
 

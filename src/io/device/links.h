@@ -52,6 +52,8 @@ struct Link {
   /// The bridge options vlan_filtering and nf_call_iptables.
   bool filters_vlans = false;
   bool calls_iptables = false;
+  /// A bridge whose new ports wait for the spanning tree protocol.
+  bool has_stp = false;
 };
 
 /// `message` is an RTM_NEWLINK.

@@ -200,11 +200,12 @@ bool delete_neighbor(unsigned interface_index, Ipv4Address address) {
          errno == ENOENT || errno == ENODEV;
 }
 
-Status lock_bridge_port(unsigned port_index) {
+Status lock_bridge_port(unsigned port_index, bool gets_broadcasts) {
   RoutingRequest request = make_link_request(RTM_SETLINK, port_index, AF_BRIDGE);
   nlmsghdr* message = request.get_message();
   nlattr* options = mnl_attr_nest_start(message, IFLA_PROTINFO);
   mnl_attr_put_u8(message, IFLA_BRPORT_LOCKED, 1);
+  mnl_attr_put_u8(message, IFLA_BRPORT_BCAST_FLOOD, gets_broadcasts ? 1 : 0);
   for (const auto option :
        {IFLA_BRPORT_LEARNING, IFLA_BRPORT_UNICAST_FLOOD, IFLA_BRPORT_MCAST_FLOOD}) {
     mnl_attr_put_u8(message, option, 0);

@@ -45,8 +45,8 @@ Status add_permanent_neighbor(unsigned interface_index, Ipv4Address address,
 bool delete_neighbor(unsigned interface_index, Ipv4Address address);
 
 /// Makes a bridge accept from the port only the source addresses of its static entries, and flood
-/// only broadcasts to it.
-Status lock_bridge_port(unsigned port_index);
+/// nothing to it but, if `gets_broadcasts`, broadcasts.
+Status lock_bridge_port(unsigned port_index, bool gets_broadcasts);
 /// Returns the VLAN of each bridge port's untagged frames, by interface index.
 Result<std::map<unsigned, std::uint16_t>> list_port_vlans();
 Status set_port_vlan(unsigned port_index, std::uint16_t vlan_id);

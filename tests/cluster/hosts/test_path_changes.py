@@ -104,6 +104,26 @@ def test_agent_without_sys_admin_keeps_the_direct_path(cluster):
     assert_fixed(not has_changed, "the VM took path=gateway_port on a host without rules")
 
 
+def test_first_rule_on_a_bridge_with_stp_waits_for_no_forward_delay(cluster):
+    run_ip_commands(cluster, "host-0", "link add br0 up type bridge forward_delay 200 stp_state 1")
+    declare_vm(cluster, "web", "10.0.0.5", "port0")
+    wait_for_guest(cluster, "web")
+    run_ip_commands(cluster, "host-0", "link set port0 master br0")
+    wait_until(lambda: cluster.run_in("host-0", "bridge", "link").stdout.count("state forwarding") == 2,
+               description="a standby port")
+    run_ip_commands(cluster, "host-0", "link set br0 type bridge forward_delay 3000")  # A new port would take 60 s.
+    assert "bcast_flood off" in cluster.run_in("host-0", "bridge", "-details", "link").stdout
+    allowed, denied = UdpFlow.open(cluster, "web"), UdpFlow.open(cluster, "web")
+
+    cluster.run_in("host-0", "nft", f"""table bridge guard {{ chain filter {{
+        type filter hook forward priority 0; udp dport {denied.server_port} drop; }}; }}""")
+
+    wait_for_path(cluster, "gateway_port")
+    cluster.run_in("web", "ip", "neigh", "flush", "all")
+    wait_until(allowed.passes_both)
+    assert not denied.passes_request()
+
+
 def test_new_mtu_keeps_the_nat_on_a_bridge_with_stp(cluster):
     declare_vm(cluster, "web", "10.0.0.5", "port0")
     wait_for_guest(cluster, "web")
