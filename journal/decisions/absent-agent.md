@@ -59,3 +59,17 @@ carrier. The new one asserts that no reply is queued.
 agent forwards in user space between a change and its pass. A policy of the control plane cannot reach a host without an agent.
 
 **Tests.** `tests/cluster/hosts/test_absent_agent.py`, and the tests of a stopped agent in `test_guest_replacement.py`.
+
+## New limits and denied destinations (the remainder of W35)
+
+They cannot reach a host whose agent is absent, nor one that is cut off, and the two cases look alike to the program. It can only continue on its
+last policy or stop, and stopping at a deadline ends every flow of a host whose agent is dead, which the product promises not to do. A session in the
+guard would cover only the first case, and would make the guard a second agent with the host's key. The borders cannot enforce the limits, which need
+the flows. Revoking the host is the way to stop its traffic meanwhile.
+
+## Bridges with STP
+
+A new gateway port forwards only after twice the forward delay, 30 s by default, and the VM kept its old path for that time. Linux refuses to set a
+port's state while its own STP runs. Stopping the VM instead would interrupt every bridged VM at an unrelated rule. Each VM on such a bridge therefore has
+a standby port from its attachment: a locked veth without rules or broadcasts, which needs no `nft`. It costs one pair for each VM. A rule in that port's
+first two delays still waits. The test is `test_first_rule_on_a_bridge_with_stp_waits_for_no_forward_delay`.

@@ -11,7 +11,11 @@ STP. In a development cluster, the underlay's port `launcher` has the index 2, a
 cluster of one test run, and so matched that of a VM's interface. `watch_veth_peers` now ignores a bridge's own notifications, which always follow the
 general one with `IFLA_MASTER`.
 
-**What remains.** A filter cannot see a notification's namespace. A veth with the same pair of indexes that joins a bridge still disarms the watch, until
-the pass that it now requests.
+**Other namespaces.** A filter cannot see a notification's namespace, because Linux records that after the filter has run. The notification does have
+`IFLA_LINK_NETNSID`, the ID that the veth's other namespace has in its own, and that ID never changes. The watch now requires the host's. A container's own
+veths lack the attribute, and those of its nested containers have another value, since the host's namespace is the first that a container learns of.
+The peer's MAC address would be a better key, but one command can change it and join a bridge, which the filter would then miss.
 
-**Tests.** `tests/cluster/hosts/test_link_notifications.py`. Both tests fail without the fix, on both packet paths.
+**What remains.** A container with `CAP_NET_ADMIN` can choose all three numbers. That disarms another VM's watch until the pass that it requests.
+
+**Tests.** `tests/cluster/hosts/test_link_notifications.py`. Each test fails without its fix.

@@ -37,3 +37,17 @@ After an operator has deleted an entry of that bridge, replies stop until the ag
 
 **Tests.** `test_flows_end_when_the_agents_tap_changes_its_bridge`, `test_next_port_on_the_bridge_of_the_agents_tap_gets_no_reply`
 and the four tests with `paused_agent` in `tests/cluster/hosts/test_guest_replacement.py`.
+
+## Can a default close the remainder?
+
+Behind a switch, replies can be flooded for 0.8 s, and a successor with the same addresses can inherit the flows. Both follow from one fact: the frames
+and events on the agent's device are the same whether the guest has stayed or such a successor has replaced it.
+
+| Default | Result |
+| --- | --- |
+| A shorter presence deadline | It narrows the window and never closes it, since a guest can leave just after its answer. A guest that is descheduled for that long loses replies. |
+| An answer before each reply | The same race, between the answer and the reply. |
+| End the flows of a VM without a `guest_id` whenever an agent starts | It closes only the case of an absent agent, and ends those VMs' connections at every upgrade. |
+| Refuse every guest behind a switch | It closes both, and removes Open vSwitch, which 0.2.0 supports. |
+
+None was adopted. Only the switch can close the first case, by not flooding, and only the orchestrator the second, by a new `guest_id`.

@@ -29,12 +29,21 @@ bool store_interface(WatchedInterface& destination, const WatchedInterface& inte
   if (std::memcmp(&destination, &interface, sizeof interface) == 0) {
     return false;
   }
+  flow::store_shared(destination.link_namespace_id, interface.link_namespace_id);
   flow::store_shared(destination.veth_key, interface.veth_key);
   flow::store_shared(destination.carrier_loss_count, interface.carrier_loss_count);
   flow::store_shared(destination.is_persistent_tap, interface.is_persistent_tap);
   flow::store_shared(destination.tap_index, interface.tap_index);
   flow::store_shared(destination.vm_interface_index, interface.vm_interface_index);
   return true;
+}
+
+std::uint64_t query_link_namespace_id(const Link& link) {
+  if (!link.has_remote_peer) {
+    return kSameNamespace;
+  }
+  const std::optional<std::uint32_t> id = query_namespace_id_at_peer(link);
+  return id ? *id : kUnknownNamespace;
 }
 
 /// Returns the address of the port's static forwarding entry. No station has it.
@@ -94,6 +103,7 @@ Result<bool> GuestWatcher::arm_watch(const Link& link, bool is_guest_tap, const 
   const bool has_changed = store_interface(
       host.interfaces[watch_index],
       {.veth_key = link.peer_index != 0 ? make_veth_key(link.index, link.peer_index) : 0,
+       .link_namespace_id = query_link_namespace_id(link),
        .vm_interface_index = own_tap != nullptr ? own_tap->index : link.index,
        .tap_index = is_guest_tap ? link.index : 0,
        .carrier_loss_count = is_guest_tap ? link.carrier_loss_count : 0,

@@ -67,10 +67,10 @@ bool load_value(__sk_buff* buffer, uint32_t offset, Value& value) {
   return call_helper<BPF_FUNC_skb_load_bytes>(buffer, offset, &value, sizeof value) == 0;
 }
 
-/// Returns the value of a link message's attribute, or 0 without one.
-uint32_t load_link_attribute(__sk_buff* message, uint16_t type) {
+/// Returns the value of a link message's attribute, or `default_value` without one.
+uint32_t load_link_attribute(__sk_buff* message, uint16_t type, uint32_t default_value = 0) {
   uint32_t offset = sizeof(LinkMessage);
-  uint32_t value = 0;
+  uint32_t value = default_value;
   repeat_until(kMaxLinkAttributeCount, [&](uint32_t /*index*/) {
     IntegerAttribute attribute{};
     if (!load_value(message, offset, attribute)) {
@@ -228,8 +228,12 @@ extern "C" [[gnu::section("socket")]] uint32_t watch_veth_peers(__sk_buff* conte
   }
   const uint64_t key =
       make_veth_key(load_link_attribute(context, IFLA_LINK), message.body.ifi_index);
+  const uint64_t namespace_id = load_link_attribute(context, IFLA_LINK_NETNSID, kSameNamespace);
   return apply_change([=](const WatchedInterface& interface, RuleState /*state*/) {
-    return Effect{.may_change_guest = flow::load_shared(interface.veth_key) == key};
+    const uint64_t expected_id = flow::load_shared(interface.link_namespace_id);
+    return Effect{.may_change_guest =
+                      flow::load_shared(interface.veth_key) == key &&
+                      (expected_id == namespace_id || expected_id == kUnknownNamespace)};
   });
 }
 

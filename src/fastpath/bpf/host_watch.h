@@ -35,10 +35,17 @@ constexpr RuleKinds get_enforced_rules(RuleState state) {
 inline constexpr char kLinkTableName[] = "blocknat";
 inline constexpr char kIpTableName[] = "blocknat_gateway";
 
+/// Values of WatchedInterface::link_namespace_id.
+inline constexpr uint64_t kSameNamespace = 0xffff'ffff;
+inline constexpr uint64_t kUnknownNamespace = kSameNamespace + 1;
+
 /// Selects the notifications that concern a GuestWatch.
 struct WatchedInterface {
   /// The result of make_veth_key, or 0.
   uint64_t veth_key;
+  /// IFLA_LINK_NETNSID in the notifications about the veth's peer. A filter cannot see their
+  /// namespace, so only this excludes other namespaces' veths with the same key.
+  uint64_t link_namespace_id;
   /// The VM's interface, or 0 if the watch is unused.
   uint32_t vm_interface_index;
   /// The TAP that the guest's process holds, or 0.

@@ -2,9 +2,11 @@
 
 #include <linux/if_bridge.h>
 #include <linux/ip.h>
+#include <linux/net_namespace.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -85,6 +87,17 @@ Result<Link> query_veth_peer(const Link& veth) {
     return make_system_error("cannot query the peer of interface {}", veth.name);
   }
   return parse_link(request.get_message());
+}
+
+std::optional<std::uint32_t> query_namespace_id_at_peer(const Link& veth) {
+  RoutingRequest request(RTM_GETNSID, /*flags=*/0, rtgenmsg{});
+  mnl_attr_put_u32(request.get_message(), NETNSA_PID, gettid());
+  mnl_attr_put_u32(request.get_message(), NETNSA_TARGET_NSID, veth.peer_namespace_id);
+  const nlattr* id =
+      request.execute() ? find_attribute<rtgenmsg>(request.get_message(), NETNSA_NSID) : nullptr;
+  return id != nullptr && read_value<std::int32_t>(id) != NETNSA_NSID_NOT_ASSIGNED
+             ? std::optional(read_value<std::uint32_t>(id))
+             : std::nullopt;
 }
 
 Result<LinkTable> LinkTable::query() {

@@ -4,6 +4,7 @@
 #include <linux/netlink.h>
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,10 @@ Link parse_link(const nlmsghdr* message);
 
 /// Returns the peer of a veth, also from another network namespace.
 Result<Link> query_veth_peer(const Link& veth);
+
+/// Returns the ID that this network namespace has in the one of a veth's remote peer, if it has
+/// one.
+std::optional<std::uint32_t> query_namespace_id_at_peer(const Link& veth);
 
 class LinkTable {
  public:

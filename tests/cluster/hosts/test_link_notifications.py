@@ -3,6 +3,7 @@
 import select
 import socket
 import struct
+import subprocess
 
 import pytest
 
@@ -53,4 +54,23 @@ def test_port_state_of_a_veth_with_the_same_indexes_stops_no_reply(cluster):
 
     if not cluster.has_fast_path:
         cluster.run_cli("dev", "resume", "host-0")
+    assert flow.passes_reply(timeout=10)
+
+
+@pytest.mark.parametrize("cluster", FAST_PATH_MODES[:1], indirect=True)
+@pytest.mark.parametrize("other_namespace", ["neighbor", "internet"])
+def test_veth_with_the_same_indexes_that_joins_another_guests_bridge_stops_no_reply(cluster, other_namespace):
+    """The veth stays inside the other guest, or leads to a third namespace, as that of a nested container does."""
+    host_index = get_link(cluster, "host-0", "v-web")["ifindex"]
+    peer_index = get_link(cluster, "web", "eth0")["ifindex"]
+    process = cluster.spawn_in(other_namespace, "sh", "-c", "echo $$; exec sleep 60", stdout=subprocess.PIPE)
+    run_ip_commands(cluster, "neighbor", "link delete eth0", "link add br0 index 99 up type bridge")
+    run_ip_commands(cluster, "neighbor", f"link add port0 index {peer_index} type veth peer name other0 "
+                                         f"index {host_index} netns {int(process.stdout.readline())}")
+    flow = UdpFlow.open(cluster, "web")
+    wait_until(flow.passes_both)
+    cluster.run_cli("dev", "pause", "host-0")
+
+    run_ip_commands(cluster, "neighbor", "link set port0 master br0")
+
     assert flow.passes_reply(timeout=10)
