@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <span>
 
 #include "io/child_process.h"
@@ -22,13 +23,30 @@ Cpus take_cpus(Cpus& available, std::size_t count) {
 
 /// Binds each process to one CPU, in turn, if that loads the CPUs about evenly, and otherwise to
 /// all of `cpus`.
-template <typename Process>
-void distribute_processes(std::vector<Process>& processes, Cpus cpus) {
+void distribute_processes(auto&& processes, Cpus cpus) {
   const std::size_t count = processes.size();
   const bool is_even = count < cpus.size() || count % cpus.size() == 0 || count >= 8 * cpus.size();
   for (std::size_t index = 0; index < count; ++index) {
     processes[index].command_prefix =
         make_taskset_command(is_even ? cpus.subspan(index % cpus.size(), 1) : cpus);
+  }
+}
+
+/// Gives each large process a CPU of its own, if that leaves a third of `available` to the borders.
+/// Every other process may run on any CPU that remains in `available`, so it waits for none while
+/// another is idle. The targets of faults, which have one host each, are the last of `agents`.
+void assign_agent_cpus(std::span<launcher::NodeSpec> agents, Cpus& available) {
+  const bool is_packed = agents.front().host_names.size() > 1;
+  std::size_t large_count = std::ranges::count_if(
+      agents, [&](const auto& agent) { return !is_packed || agent.host_names.size() > 1; });
+  if (large_count > available.size() * 2 / 3) {
+    large_count = 0;
+  }
+  for (launcher::NodeSpec& agent : agents.first(large_count)) {
+    agent.command_prefix = make_taskset_command(take_cpus(available, 1));
+  }
+  for (launcher::NodeSpec& agent : agents.subspan(large_count)) {
+    agent.command_prefix = make_taskset_command(available);
   }
 }
 
@@ -68,7 +86,7 @@ std::vector<int> list_allowed_cpus() {
   return cpus;
 }
 
-Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout) {
+Status assign_cpus(const RunSettings& settings, Layout& layout) {
   Cpus available = settings.pinned_cpus;
   // With hundreds of agent processes, nearly every packet costs a wake-up.
   const bool has_many_agents = layout.agents.size() > 200;
@@ -92,17 +110,14 @@ Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout
     controller.command_prefix = make_taskset_command(control_cpus);
   }
   distribute_processes(layout.vm_workers, take_cpus(available, layout.vm_workers.size()));
-  const std::size_t full_agent_count =
-      (plan.scenario.host_count - 1) / settings.hosts_per_process + 1;
-  const std::size_t forwarding_count = available.size() - layout.internet_workers.size();
-  const std::size_t max_agent_cpu_count = forwarding_count * (has_many_agents ? 7 : 6) / 9;
-  distribute_processes(layout.agents,
-                       take_cpus(available, std::min(full_agent_count, max_agent_cpu_count)));
-  if (has_many_agents) {
-    prepare_for_shared_cpus(layout.agents);
-  }
   distribute_processes(layout.internet_workers,
                        take_cpus(available, layout.internet_workers.size()));
+  if (has_many_agents) {
+    distribute_processes(layout.agents, take_cpus(available, available.size() * 7 / 9));
+    prepare_for_shared_cpus(layout.agents);
+  } else {
+    assign_agent_cpus(layout.agents, available);
+  }
   distribute_processes(layout.borders, available);
   for (auto* nodes : {&layout.agents, &layout.borders}) {
     for (launcher::NodeSpec& node : *nodes) {

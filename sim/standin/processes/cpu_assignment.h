@@ -11,6 +11,6 @@ std::vector<int> list_allowed_cpus();
 
 /// Divides `settings.pinned_cpus`, if any, among the processes of `layout`: one for each worker,
 /// an eighth for the control plane, and the rest for borders and agents.
-[[nodiscard]] Status assign_cpus(const RunSettings& settings, const Plan& plan, Layout& layout);
+[[nodiscard]] Status assign_cpus(const RunSettings& settings, Layout& layout);
 
 }  // namespace blocknat::sim

@@ -270,7 +270,7 @@ Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
   add_agents(settings, plan, layout);
   if (settings.machine_addresses.empty()) {
     assign_local_addresses(settings, plan, layout);
-    BLOCKNAT_RETURN_IF_ERROR(assign_cpus(settings, plan, layout));
+    BLOCKNAT_RETURN_IF_ERROR(assign_cpus(settings, layout));
   } else {
     BLOCKNAT_RETURN_IF_ERROR(assign_machines(settings, layout));
   }

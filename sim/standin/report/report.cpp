@@ -88,6 +88,25 @@ json::object encode_usage(UsageByKind usage, Value ResourceUsage::* member) {
   return object;
 }
 
+double sum_steal_seconds(const UsageByKind& usage_by_kind) {
+  double seconds = 0;
+  for (const auto& [kind, usage] : usage_by_kind) {
+    seconds += usage.steal_seconds;
+  }
+  return seconds;
+}
+
+std::string format_cpu_usage(const UsageByKind& usage_by_kind, double duration_seconds) {
+  std::string cores;
+  std::string waits;
+  for (const auto& [kind, usage] : usage_by_kind) {
+    cores += fmt::format(" {}={:.2f}", kind, usage.cpu_seconds / duration_seconds);
+    waits += fmt::format(" {}={:.0f}%", kind, 100 * usage.max_run_queue_seconds / duration_seconds);
+  }
+  return fmt::format("cores:{} stolen={:.2f}\nlongest wait of a process for a CPU:{}\n", cores,
+                     sum_steal_seconds(usage_by_kind) / duration_seconds, waits);
+}
+
 std::string format_connections(std::string_view label, const ConnectionStatistics& statistics) {
   const ConnectionCounts& counts = statistics.counts;
   const Histogram& setup = statistics.setup_us;
@@ -132,6 +151,9 @@ json::object make_report(const Plan& plan, const RunResults& results) {
       {"cpu_seconds", encode_usage(results.usage, &ResourceUsage::cpu_seconds)},
       {"receive_cpu_seconds", encode_usage(results.usage, &ResourceUsage::receive_seconds)},
       {"guest_port_cpu_seconds", encode_usage(results.usage, &ResourceUsage::guest_port_seconds)},
+      {"run_queue_seconds", encode_usage(results.usage, &ResourceUsage::run_queue_seconds)},
+      {"max_run_queue_seconds", encode_usage(results.usage, &ResourceUsage::max_run_queue_seconds)},
+      {"steal_seconds", sum_steal_seconds(results.usage)},
       {"max_rss_bytes", encode_usage(results.usage, &ResourceUsage::max_rss_bytes)},
       {"start_delay_us", encode_quantiles(traffic.start_delay_us)},
       {"outbound_delay_ms", encode_quantiles(traffic.outbound_delay_ms)},
@@ -153,14 +175,11 @@ std::string format_summary(const Plan& plan, const RunResults& results) {
   }
   text += fmt::format(
       "{:.0f} connections/s ({:.0f} per NAT core), {} live, {} leases, reply gap {} ms, "
-      "convergence {} ms\ncores:",
+      "convergence {} ms\n",
       compute_connection_rate(plan, results), compute_rate_per_core(results),
       results.peak_live_connections, results.tables.lease_count,
       results.traffic.reply_gap_ms.maximum, to_milliseconds(results.tables.max_convergence));
-  for (const auto& [kind, usage] : results.usage) {
-    text += fmt::format(" {}={:.2f}", kind, usage.cpu_seconds / to_seconds(plan.scenario.duration));
-  }
-  text += '\n';
+  text += format_cpu_usage(results.usage, to_seconds(plan.scenario.duration));
   if (const std::uint64_t count = results.traffic.events.expired_packets; count != 0) {
     text += fmt::format("{} packets reached a server too late to be checked for reuse\n", count);
   }

@@ -19,16 +19,26 @@ struct ResourceUsage {
   /// of the guests' TAP devices.
   double receive_seconds = 0;
   double guest_port_seconds = 0;
+  /// The time for which threads were runnable but waited for a CPU, and that of the process that
+  /// waited longest.
+  double run_queue_seconds = 0;
+  double max_run_queue_seconds = 0;
+  /// The CPU time that the hypervisors withheld from the machines. Only "simulator" has it.
+  double steal_seconds = 0;
 
   void add_usage(const ResourceUsage& other) {
     cpu_seconds += other.cpu_seconds;
     receive_seconds += other.receive_seconds;
     guest_port_seconds += other.guest_port_seconds;
+    run_queue_seconds += other.run_queue_seconds;
+    max_run_queue_seconds = std::max(max_run_queue_seconds, other.max_run_queue_seconds);
+    steal_seconds += other.steal_seconds;
     max_rss_bytes = std::max(max_rss_bytes, other.max_rss_bytes);
   }
 };
 BOOST_DESCRIBE_STRUCT(ResourceUsage, (),
-                      (cpu_seconds, max_rss_bytes, receive_seconds, guest_port_seconds))
+                      (cpu_seconds, max_rss_bytes, receive_seconds, guest_port_seconds,
+                       run_queue_seconds, max_run_queue_seconds, steal_seconds))
 
 /// Keyed by "agent", "border", "controller", "store" or "simulator".
 using UsageByKind = std::map<std::string, ResourceUsage>;

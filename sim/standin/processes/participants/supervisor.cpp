@@ -75,6 +75,7 @@ class Supervisor final : public Participant {
 
   void sample_usage(bool is_measured) override {
     Participant::sample_usage(is_measured);
+    usage_meter_.sample_machine(is_measured);
     // The parent runs the rack switch. On machine 0 it is the coordinator, which samples itself.
     if (context_.settings.machine_index != 0) {
       usage_meter_.sample_process("simulator", getppid(), is_measured);
