@@ -107,9 +107,13 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
                      memory_ ? memory_->get_location() : "private");
   BLOCKNAT_RETURN_IF_ERROR(create_core(inherited_state));
   BLOCKNAT_RETURN_IF_ERROR(start_fast_path(inherited_state != nullptr));
-  const MonitoredComponents components{
-      *core_,        *tunnel_socket_, devices_,
-      send_workers_, flow_log_,       fast_path_driver_ ? &*fast_path_driver_ : nullptr};
+  const MonitoredComponents components{*core_,
+                                       *tunnel_socket_,
+                                       socket_reader_,
+                                       devices_,
+                                       send_workers_,
+                                       flow_log_,
+                                       fast_path_driver_ ? &*fast_path_driver_ : nullptr};
   BLOCKNAT_ASSIGN_OR_RETURN(server, start_monitoring_server(loop_, configuration_.metrics,
                                                             make_monitoring_handlers(components)));
   monitoring_server_ = std::move(server);

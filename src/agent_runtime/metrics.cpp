@@ -109,7 +109,8 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   add_drops("send_error", components.tunnel.get_counters().send_error_count +
                               components.send_workers.get_error_count() + devices.send_error_count);
   add_drops("overload", components.tunnel.query_loss_count());
-  add_drops("interface_overload", devices.overflow_count);
+  add_drops("interface_overload",
+            devices.overflow_count + components.socket_reader->query_link_drop_count());
   add_drops("malformed_offload", devices.malformed_count);
   add_drops("interface_closed", devices.closed_count);
   add_drops("other_guest", devices.other_guest_count);

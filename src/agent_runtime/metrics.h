@@ -4,6 +4,7 @@
 #include "agent_runtime/fast_path_driver.h"
 #include "agent_runtime/flow_log.h"
 #include "agent_runtime/send_workers.h"
+#include "agent_runtime/socket_reader.h"
 #include "attachment/device_manager.h"
 #include "io/daemon/metrics.h"
 #include "io/datagram/datagram_socket.h"
@@ -13,6 +14,8 @@ namespace blocknat::agent {
 struct MonitoredComponents {
   const AgentCore& core;
   const DatagramSocket& tunnel;
+  /// Engaged before the first request for metrics.
+  const std::optional<SocketReader>& socket_reader;
   const attachment::DeviceManager& devices;
   const SendWorkers& send_workers;
   const FlowLog& flow_log;

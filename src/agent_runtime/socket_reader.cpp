@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "agent/overload/syn_filter.h"
 #include "io/clock.h"
 
 namespace blocknat::agent {
@@ -9,6 +10,17 @@ namespace {
 
 /// Below AgentCore::kMinStallDuration, because timers wait meanwhile.
 constexpr Duration kMaxTunnelReadDuration = 20ms;
+/// One read can return 20,000 bundled packets. The shedder decides anew after this many bytes.
+constexpr std::size_t kLinkSliceSize = 128 << 10;
+
+/// Removes at least one datagram, and about kLinkSliceSize bytes, from the start of `datagrams`.
+std::span<const Datagram> take_slice(std::span<const Datagram>& datagrams) {
+  std::size_t count = 0;
+  for (std::size_t size = 0; count < datagrams.size() && size < kLinkSliceSize; ++count) {
+    size += datagrams[count].bytes.size();
+  }
+  return std::exchange(datagrams, datagrams.subspan(count)).first(count);
+}
 
 }  // namespace
 
@@ -72,10 +84,36 @@ void SocketReader::receive_tunnel_datagrams() {
 }
 
 void SocketReader::receive_link_datagrams() {
-  const std::span<const Datagram> datagrams = link_socket_->receive_datagrams();
-  core_.handle_link_datagrams(datagrams, get_monotonic_time());
+  const MonotonicTime read_time = get_monotonic_time();
+  const MonotonicTime arrival_time = read_time - link_socket_->get_queue_delay(read_time);
+  std::span<const Datagram> datagrams = link_socket_->receive_datagrams();
+  while (!datagrams.empty()) {
+    const std::span<const Datagram> slice = take_slice(datagrams);
+    handle_link_slice(slice, arrival_time);
+    if (!datagrams.empty()) {
+      core_.get_load_shedder().record_backlog(/*has_backlog=*/true, get_monotonic_time());
+    }
+  }
   on_core_input_();
   report_backlog();
+}
+
+void SocketReader::handle_link_slice(std::span<const Datagram> datagrams,
+                                     MonotonicTime arrival_time) {
+  const MonotonicTime current_time = get_monotonic_time();
+  if (!core_.get_load_shedder().should_drop_syns(current_time - arrival_time)) [[likely]] {
+    core_.handle_link_datagrams(datagrams, current_time);
+    return;
+  }
+  std::vector<Datagram> filtered_datagrams(datagrams.begin(), datagrams.end());
+  for (Datagram& datagram : filtered_datagrams) {
+    dropped_syn_count_ += remove_syn_records(datagram.bytes);
+  }
+  core_.handle_link_datagrams(filtered_datagrams, current_time);
+}
+
+std::uint64_t SocketReader::query_link_drop_count() const {
+  return link_socket_ != nullptr ? link_socket_->query_loss_count() + dropped_syn_count_ : 0;
 }
 
 void SocketReader::report_backlog() {

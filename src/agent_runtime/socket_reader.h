@@ -26,12 +26,16 @@ class SocketReader {
   SocketReader(EventLoop& loop, AgentCore& core, Sockets sockets, Duration batch_interval,
                std::function<void()> on_core_input);
 
+  /// Returns the number of bundles and SYNs that the stand-in link has dropped under overload.
+  std::uint64_t query_link_drop_count() const;
+
  private:
   /// Reads the socket that became readable or, in a busy process with a stand-in link, waits for
   /// the next batch time and reads both.
   void receive_batch(void (SocketReader::*receive_readable)());
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
+  void handle_link_slice(std::span<const Datagram> datagrams, MonotonicTime arrival_time);
   void report_backlog();
   bool has_backlog() const;
 
@@ -42,6 +46,7 @@ class SocketReader {
   BatchPacer link_pacer_;
   MonotonicTime last_tunnel_read_time_;
   std::uint64_t reported_expired_count_ = 0;
+  std::uint64_t dropped_syn_count_ = 0;
   fastpath::OffloadExpander offload_expander_;
   /// Disengaged with stand-in VMs, whose datagrams bundle the frames of many addresses.
   std::optional<FloodFilter> flood_filter_;

@@ -25,6 +25,10 @@ class BacklogTimer {
   void reset() { deadline_ = kNoDeadline; }
 
   bool has_backlog() const { return deadline_ != kNoDeadline; }
+  /// Returns how long the timer has run, or zero without a backlog.
+  Duration get_elapsed_time(MonotonicTime current_time) const {
+    return has_backlog() ? max_duration_ - (deadline_ - current_time) : 0s;
+  }
 
   /// If this returns true, the reader must discard the queue and call reset.
   bool has_expired(MonotonicTime current_time) const { return current_time > deadline_; }

@@ -20,6 +20,9 @@ class LoadShedder {
   static constexpr Duration kOverloadGracePeriod = 10ms;
   static constexpr Duration kOverloadMemory = 2s;
   static constexpr Duration kDiscardMemory = 100ms;
+  /// See should_drop_syns. Both are well below the delay at which a queue is discarded.
+  static constexpr Duration kMaxSynDelay = 125ms;
+  static constexpr Duration kMaxOverloadSynDelay = 50ms;
   static constexpr std::size_t kPacketsPerFlow = 64;
   static constexpr std::size_t kBurstFlowCount = 1024;
 
@@ -59,6 +62,13 @@ class LoadShedder {
 
   /// Returns how many flows the next batch may create.
   std::size_t get_new_flow_limit() const { return credit_ / kPacketsPerFlow; }
+
+  /// Returns true if a queue whose next packet has waited for `queue_delay` must drop its SYNs
+  /// before any lookup. A refusal costs as much as a forwarded packet, so a process that cannot
+  /// even refuse in time would otherwise discard that queue, with the established flows' packets.
+  bool should_drop_syns(Duration queue_delay) const {
+    return queue_delay > (is_limiting_ ? kMaxOverloadSynDelay : kMaxSynDelay);
+  }
 
  private:
   static constexpr std::size_t kMaxCredit = kBurstFlowCount * kPacketsPerFlow;

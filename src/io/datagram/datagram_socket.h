@@ -64,6 +64,10 @@ class DatagramSocket final : public DatagramSink {
 
   /// Returns whether the last receive_datagrams may have left datagrams in the queue.
   bool has_backlog() const { return queue_policy_.has_backlog(); }
+  /// See ReceiveQueuePolicy::get_queue_delay.
+  Duration get_queue_delay(MonotonicTime current_time) const {
+    return queue_policy_.get_queue_delay(current_time);
+  }
   /// Returns the buffer space of the queued datagrams, or 0 without a backlog.
   std::size_t query_backlog_size() const;
 

@@ -37,6 +37,7 @@ class ReceiveQueuePolicy {
                     MonotonicTime current_time) {
     timed_charge_ -= std::min(timed_charge_, batch.charge);
     if (batch.has_backlog && (!has_backlog() || timed_charge_ == 0)) {
+      previous_delay_ = backlog_timer_.get_elapsed_time(current_time);
       backlog_timer_.reset();
       timed_charge_ = query_queued_charge();
     }
@@ -55,6 +56,11 @@ class ReceiveQueuePolicy {
   }
 
   bool has_backlog() const { return backlog_timer_.has_backlog(); }
+  /// Estimates how long the next message has waited, from the timer's current and previous runs.
+  Duration get_queue_delay(MonotonicTime current_time) const {
+    return has_backlog() ? std::max(previous_delay_, backlog_timer_.get_elapsed_time(current_time))
+                         : 0s;
+  }
   /// If this returns true, the socket must discard its queue.
   bool has_expired(MonotonicTime current_time) const {
     return backlog_timer_.has_expired(current_time);
@@ -76,6 +82,7 @@ class ReceiveQueuePolicy {
   BacklogTimer backlog_timer_;
   /// An upper bound of the charge of the unread messages that are older than the timer.
   std::size_t timed_charge_ = 0;
+  Duration previous_delay_{};
   /// Engaged while the receive buffer is reduced.
   std::optional<MonotonicTime> flood_end_time_;
 };

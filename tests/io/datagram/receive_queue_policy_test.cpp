@@ -40,6 +40,20 @@ TEST_F(ReceiveQueuePolicyTest, EmptiedQueueNeverExpires) {
   EXPECT_FALSE(policy_.has_expired(kStartTime + 1h));
 }
 
+TEST_F(ReceiveQueuePolicyTest, QueueDelayOutlastsARestartOfTheTimer) {
+  read_batch(kBatchCharge, kStartTime);
+  EXPECT_EQ(policy_.get_queue_delay(kStartTime + 80ms), 80ms);
+
+  read_batch(kBatchCharge, kStartTime + 90ms);
+  EXPECT_EQ(policy_.get_queue_delay(kStartTime + 91ms), 90ms);
+
+  read_batch(kBatchCharge, kStartTime + 100ms);
+  EXPECT_EQ(policy_.get_queue_delay(kStartTime + 101ms), 10ms);
+
+  read_batch(0, kStartTime + 102ms);
+  EXPECT_EQ(policy_.get_queue_delay(kStartTime + 200ms), 0ms);
+}
+
 TEST_F(ReceiveQueuePolicyTest, ExpiresWhileMessagesOlderThanTheTimerAreUnread) {
   read_batch(2 * kBatchCharge, kStartTime);
   read_batch(kBatchCharge, kStartTime + 100ms);
