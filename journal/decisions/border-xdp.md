@@ -37,4 +37,67 @@ table.
 The guess that XDP's gain would add to that of the arrays was wrong. Under tc, the processor probably overlaps part of the miss with the
 work on the socket buffer.
 
-XDP is off by default: the gain is small, and no physical NIC was available to test it.
+## Batching the cache misses
+
+The benchmark above slept between bursts, so every burst began on a halted virtual CPU with cold caches, which a saturated border
+never has. It now keeps the CPU busy, and the same XDP program took 420-530 ns instead of 850-1,000. Figures before and after this
+point are not comparable. A profile of that program on a loaded machine, per reply:
+
+| Part | ns |
+| --- | --- |
+| The slot's cache miss | 250 |
+| The host entry's | 27 |
+| The rest of the program, and its helpers | 145 |
+| veth, the redirect and the thread | 205 |
+
+So the flat slot, which was the plan, could save 4%. It needs 32 bytes, because a lease ID has 53 bits or more. Random reads in user
+space on the same machine show that the larger table would cost more than that, and that overlap is worth more than any layout:
+
+| Table | 2 MB | 4 MB | 8 MB | 16 MB | 32 MB | 64 MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| One read at a time, ns | 25 | 68 | 133 | 173 | 204 | 265 |
+| The same on huge pages | 21 | 47 | 134 | 140 | 159 | 171 |
+| 16 independent reads, ns each | 4 | 5 | 18 | 27 | 30 | 33 |
+
+The guess that page walks dominate was wrong: huge pages save a fifth. An XDP program sees one frame, but the kernel runs a *devmap*
+program on up to 16 redirected frames in a row. So the first program only records the slot's index, and the second one's first run
+loads all of them. The second cannot pass a frame to the stack or change its interface, so the first must know the egress without
+the slot. That is the hint. Uniform traffic, ns per packet, alternating with the single program on the loaded machine:
+
+| Version | Inbound | Outbound | One lease, inbound |
+| --- | --- | --- | --- |
+| One program | 416-511 | 461-653 | 253-268 |
+| Two, and a hint per slot | 337-522 | 281-481 | 271-296 |
+| A hint per 64 slots, and the host entries loaded in a batch too | 225-399 | 340-361 | 288-290 |
+
+The hint per slot lost: its 500 KB missed the cache too, for 160 ns of a 660 ns profile, because the slots stream through the same cache. The
+group's hint takes 8 KB, and the batch of slots then costs 70 ns per packet. The second program costs about 25 ns where nothing misses.
+
+On an idle machine the result is 233 ns inbound and 249 outbound, against 1,562 and 1,482 for 0.1.0, 935 and 875 for tc, 196 with one
+lease and 121 for a bare redirect. The single program was not run there. Reading the clock once per timer tick was part of the split,
+and removed 17 ns of helpers from the profile.
+
+What the design gives up:
+
+- A group whose hosts are behind different interfaces has no hint, so a border with two underlay links reads each slot in the first
+  program. It is then about 25 ns slower than the single program was. A bond has no such cost. Choosing among equal links by the
+  flow's hash would fix that, and was not built.
+- A packet for a free block in a hinted group is dropped in XDP and counted, as the daemon would. Revoked blocks clear the hint.
+- The first frame with a stale lease gets no "fenced". The CPU then checks leases in the first program for a second.
+- Up to 16 frames per CPU are dropped if their route changes between the two programs.
+- There is no `XDP_TX`. The kernel keeps one program for a device's whole queue, so a frame that was redirected in any other way would
+  skip the lease check of its neighbors.
+
+## The retransmissions, and the default
+
+Each simulated run with XDP had retransmitted about 3,500 packets. In a run with 6,999, the border's two veth devices counted 6,943
+`tx_queue_0_xdp_xmit_errors`, and at half the rate neither counted any. A redirect bypasses the queueing discipline, so it loses what
+does not fit the peer's ring of 256 frames, and the simulator drained that ring only every 2 ms. Checksums and segmentation were not
+involved. With the simulator's ports changed, a run on two loaded CPUs still lost 87 of 1.5 million frames that way.
+
+A NIC drains its ring at the line rate, so XDP is now the default on PCI devices. Virtual devices keep tc: besides the ring, their
+peers lose segmentation offload, and veth drops every redirected frame unless its peer has NAPI. The border asks the kernel what each
+device can send, and leaves a frame whose checksum may be unfinished to tc. No physical NIC was available to test it.
+
+The default went back to `off` the same day. The audit found that XDP dropped every full-size outbound packet, which all XDP tests had missed,
+and six drivers restart their queues at the first attach. A default that no physical NIC has run is not a safe one.

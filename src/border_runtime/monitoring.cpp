@@ -32,8 +32,10 @@ auto read_kernel_drops(const MonitoringSources& sources) {
   std::array<std::uint64_t, kDropReasonNames.size()> drops{};
   drops[static_cast<std::size_t>(DropReason::QueueOverflow)] =
       read_tun_overflow_count(sources.tun_name);
-  drops[static_cast<std::size_t>(DropReason::FastPathError)] =
-      sources.fast_path != nullptr ? sources.fast_path->get_drop_count() : 0;
+  if (const fastpath::BorderFastPath* fast_path = sources.fast_path) {
+    drops[static_cast<std::size_t>(DropReason::FastPathError)] = fast_path->get_drop_count();
+    drops[static_cast<std::size_t>(DropReason::NoLease)] = fast_path->get_no_lease_count();
+  }
   return drops;
 }
 
@@ -184,6 +186,9 @@ void collect_fast_path_metrics(const fastpath::BorderFastPath* fast_path, Metric
     metrics.add_gauge("blocknat_fast_path_excluded_addresses",
                       "Public addresses left to user space because --fast-path-blocks is too low.",
                       fast_path->get_leases().count_excluded_addresses());
+    metrics.add_gauge("blocknat_fast_path_xdp_interfaces",
+                      "Interfaces on which the border's XDP program runs.",
+                      fast_path->count_xdp_interfaces());
   }
 }
 

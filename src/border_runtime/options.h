@@ -23,7 +23,7 @@ struct BorderOptions {
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
   std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
   std::filesystem::path pin_directory;
-  bool uses_xdp = fastpath::BorderFastPathOptions().uses_xdp;
+  fastpath::Mode xdp_mode = fastpath::BorderFastPathOptions().xdp_mode;
   bool sends_router_probes = true;
   std::size_t worker_count = 1;
   /// Minimum time between a worker's batches on the stand-in link, unless it has a backlog.

@@ -151,6 +151,7 @@ def test_agent_with_unnumbered_multipath_links_stays_on_the_fast_path(single_bor
 def test_xdp_forwards_jumbo_frames_through_a_restart(create_cluster):
     cluster = create_cluster().start("--borders", 1, "--external-routing", "--border-argument=--fast-path=on",
                                      "--border-argument=--xdp=on", "--agent-argument=--vm-mtu=8000")
+    wait_until(lambda: cluster.get_metric("border-0", "blocknat_fast_path_xdp_interfaces") == 2)
     set_static_next_hops(cluster, {0})
     links = [("router", "border0"), ("underlay", find_switch_port(cluster, "border-0"))]
     for namespace, device in links:
@@ -182,6 +183,12 @@ def test_xdp_forwards_jumbo_frames_through_a_restart(create_cluster):
         server.sendto(payload, public_endpoint)
         assert client.recv(8000) == payload
         assert count_xdp_frames("uplink") == initial_count + 1
+
+        # With its tunnel headers, this request exceeds the uplink's MTU.
+        payload, initial_count = random.Random(2).randbytes(8000 - 28), count_xdp_frames("eth0")
+        client.sendto(payload, server.getsockname())
+        assert server.recv(8000) == payload
+        assert count_xdp_frames("eth0") == initial_count + 1
 
 
 def test_every_packet_for_a_paused_daemon_is_counted(single_border):
