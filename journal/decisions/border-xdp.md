@@ -101,3 +101,27 @@ device can send, and leaves a frame whose checksum may be unfinished to tc. No p
 
 The default went back to `off` the same day. The audit found that XDP dropped every full-size outbound packet, which all XDP tests had missed,
 and six drivers restart their queues at the first attach. A default that no physical NIC has run is not a safe one.
+
+## The default is `auto`
+
+The missing evidence was a real driver. A development cluster ran on Debian's Linux 6.12 under QEMU 10, with both of the border's veth pairs
+replaced by emulated Intel 82576 NICs on two hubs, so the `igb` driver ran both programs. This was one manual run, and is not in the tests.
+
+| Check | `--xdp auto` | `--xdp off` |
+| --- | --- | --- |
+| Interfaces selected | 2 | 0 |
+| 2 MB of TCP each way, before and after a kill of the daemon | Intact; the second program ran for all 3,240 forwarded frames of the first | Intact |
+| UDP payloads of 0 to 29 and 1,400 to 1,472 bytes | All | All |
+| 3,000 bytes, above the emulated link's MTU but within the host's | Lost | Lost |
+| Link reset at the first attach | 1 s per NIC, in turn | None |
+
+- The attach is asynchronous, and the border was already healthy when the links went down. It withdrew itself until they returned, as for any
+  link failure. The changelog therefore says to drain a border for that upgrade.
+- The first attempt lost each tunneled ACK, until transmit checksum offload was off on the emulated NICs. They probably checksum the outer
+  header whatever offset the driver gives. That was not confirmed.
+- A bond stays on tc. A frame's `ingress_ifindex` is its port's, which the program does not know.
+
+**A new lease at a lagging border.** As ported, the second program dropped the first frame of a lease that the border did not have yet, since it
+cannot pass a frame to the daemon. The host then got no answer, and its SYN waited a second. Lease IDs only increase, so the first program
+now passes any frame whose ID is above the newest installed one. That is one comparison with a cached word. Only a frame of a lease that has ended is still
+dropped without an answer, once per CPU and second.
