@@ -602,6 +602,64 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/migrate:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: migrateVm
+      summary: Declare a VM on another host, and move its flows there
+      parameters:
+        - {name: host, in: query, required: true, schema: {type: string}, description: The destination.}
+        - {name: interface, in: query, schema: {type: string}, description: 'Default: the announced or the current one.'}
+        - {name: guest_id, in: query, schema: {type: string}, description: Fail unless this is the VM's.}
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/announce-migration:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: announceVmMigration
+      summary: Copy a VM's flows to the host on which its guest will run
+      parameters:
+        - {name: host, in: query, required: true, schema: {type: string}, description: The destination.}
+        - {name: interface, in: query, schema: {type: string}, description: 'Default: the announced or the current one.'}
+        - {name: guest_id, in: query, schema: {type: string}, description: Fail unless this is the VM's.}
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/allow-migration:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: allowVmMigration
+      summary: Let another hypervisor's credential move a VM to that host
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vms/{name}/cancel-migration:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: cancelVmMigration
+      summary: Undo announce-migration and allow-migration
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -1132,6 +1190,17 @@ components:
         attachment_id: {type: integer}
         attachment_error: {type: string}
         suspended: {type: boolean}
+        allows_migration: {type: boolean}
+        moves:
+          type: array
+          description: The live migrations whose flows are not yet independent of their source.
+          items:
+            type: object
+            required: [source, destination, phase]
+            properties:
+              source: {type: string}
+              destination: {type: string}
+              phase: {type: string, enum: [announced, switched, cancelled, declared, transferred]}
         stale: {type: boolean, description: 'The counters are from an earlier report because the host does not answer, or are 0 because no report has had them.'}
         last_refusal:
           type: object

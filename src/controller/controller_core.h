@@ -76,6 +76,7 @@ class ControllerCore : public ControlPlane {
   const ClusterState& get_state() const override { return log_.get_revealed_state(); }
   ClusterStatus get_cluster_status() const override;
   HostStatus get_host_status(HostId host_id) override;
+  HostMoveSupport get_move_support(HostId host_id) const override;
   std::vector<BorderStatus> get_border_statuses() const override;
   bool is_border_silence_confirmed(const std::string& name) const override;
   PoolStatus get_pool_status(GatewayId gateway_id) override;

@@ -10,8 +10,6 @@
 namespace blocknat::controller {
 namespace {
 
-/// Three heartbeats of an idle agent.
-constexpr Duration kHostConnectionTimeout = 3500ms;
 constexpr Duration kWatermarkAlertDelay = 2s;
 
 std::optional<Duration> get_age(std::optional<MonotonicTime> time, MonotonicTime current_time) {
@@ -65,7 +63,7 @@ HostStatus ControllerCore::get_host_status(HostId host_id) {
                     .applied_revision = record.applied_revision,
                     .statistics = record.statistics,
                     .release = record.config_digest != 0 ? get_release(record.node_version) : ""};
-  status.is_connected = status.report_age && *status.report_age < kHostConnectionTimeout;
+  status.is_connected = record.is_connected(current_time_);
   if (const auto* host = get_state().get_resources().get_hosts().find_by_uid(host_id.get_value())) {
     HostViewBuilder& views = agent_publisher_.get_views();
     status.has_current_config = record.config_digest == views.get_config_digest(*host);
@@ -73,6 +71,10 @@ HostStatus ControllerCore::get_host_status(HostId host_id) {
         status.has_current_config && record.lease_digest == views.compute_lease_digest(host_id);
   }
   return status;
+}
+
+HostMoveSupport ControllerCore::get_move_support(HostId host_id) const {
+  return hosts_.get_record(host_id).get_move_support(current_time_);
 }
 
 std::vector<BorderStatus> ControllerCore::get_border_statuses() const {

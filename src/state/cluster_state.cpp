@@ -100,6 +100,10 @@ Status ClusterState::apply_record(const proto::LogRecord& record, StateChanges* 
         output.long_hold_hosts.emplace_back(record.long_holds().batch().host_id());
       }
       return long_holds_.apply_record(record.long_holds());
+    case proto::LogRecord::kMoveUpdate:
+      return has_full_scope()
+                 ? moves_.apply_update(record.move_update(), revision_.sequence + 1, output.hosts)
+                 : Status();
     case proto::LogRecord::kHistoryLoss:
       history_loss_ = record.history_loss().evidence();
       return {};
@@ -174,7 +178,10 @@ void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change
       record_vm_change(resources_.get_vms().find_by_name(change.vm().name()), changes);
       record_vm_change(&change.vm(), changes);
     } else if (change.has_host()) {
-      changes.hosts.emplace_back(change.host().uid());
+      const HostId host_id = changes.hosts.emplace_back(change.host().uid());
+      for (const proto::Move* move : moves_.list_host_moves(host_id)) {
+        changes.hosts.push_back(get_peer_id(*move, host_id));
+      }
       changes.host_declarations_changed = true;
     } else if (change.has_gateway()) {
       changes.gateways.emplace_back(change.gateway().uid());
@@ -204,6 +211,7 @@ void ClusterState::apply_deletion(const proto::ResourceReference& deletion, Stat
     if (const auto* host = resources_.get_hosts().find_by_name(deletion.name())) {
       const HostId host_id(host->uid());
       revoke_host_leases(host_id, /*skip_rounds=*/false, changes);
+      moves_.end_host_moves(host_id, changes.hosts);
       incarnations_.erase(host_id);
       long_holds_.forget_host(host_id);
       changes.hosts.push_back(host_id);
@@ -219,6 +227,7 @@ Status ClusterState::apply_registration(const proto::Registration& registration,
   }
   const HostId host_id(registration.host_id());
   revoke_host_leases(host_id, registration.predecessor_dead(), changes);
+  moves_.end_host_moves(host_id, changes.hosts);
   incarnations_[host_id] = {.number = next_lease_id_++,
                             .process_nonce = registration.process_nonce()};
   changes.hosts.push_back(host_id);
@@ -276,10 +285,11 @@ Status ClusterState::apply_grant(const proto::Grant& grant, StateChanges* change
   }
   LeaseTerms terms{.host_id = HostId(grant.host_id()),
                    .owners = scope_ == StateScope::Full ? *owners : LeaseOwners(),
-                   .is_reissued = grant.reissued()};
+                   .is_reissued = grant.reissued() || grant.transferred(),
+                   .is_transferred = grant.transferred()};
   for (const std::uint64_t block_key : grant.block_keys()) {
     const BlockKey key = BlockKey::from_integer(block_key);
-    if (grant.reissued()) {
+    if (terms.is_reissued) {
       record_block_change(key, std::nullopt, BlockState::Free, changes);
     }
     terms.lease_id = LeaseId(next_lease_id_++);
@@ -301,6 +311,7 @@ Status ClusterState::apply_transitions(const proto::BlockList& blocks, BlockStat
 void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateChanges& changes) {
   leases_.revoke_all_blocks(revoke_all.is_history_known());
   incarnations_.clear();
+  moves_ = {};
   history_loss_.reset();
   witness_marker_.set_keeps_addresses_bound(are_addresses_bound(witness_marker_));
   // The lost history may have had other witnesses.

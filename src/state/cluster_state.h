@@ -13,6 +13,7 @@
 #include "protocol/log.pb.h"
 #include "state/lease_map.h"
 #include "state/long_hold_ledger.h"
+#include "state/resources/move_table.h"
 #include "state/resources/resource_set.h"
 #include "state/revision.h"
 
@@ -52,7 +53,7 @@ struct StateChanges {
   std::vector<BlockChange> blocks;
   /// Addresses that were assigned, reassigned or removed. None of their blocks was leased then.
   std::vector<Ipv4Address> addresses;
-  /// Hosts whose declaration, VMs or incarnation changed.
+  /// Hosts whose declaration, VMs, moves or incarnation changed.
   std::vector<HostId> hosts;
   /// Hosts whose batch of long holds was committed.
   std::vector<HostId> long_hold_hosts;
@@ -96,6 +97,8 @@ class ClusterState {
   const ResourceSet& get_resources() const { return resources_; }
   const LeaseMap& get_leases() const { return leases_; }
   const LongHoldLedger& get_long_holds() const { return long_holds_; }
+  /// Empty in StateScope::Border.
+  const MoveTable& get_moves() const { return moves_; }
   /// Members carry their current declaration. A member that is no longer declared is drained.
   const proto::BorderMembership& get_border_membership() const { return border_membership_; }
   const proto::Border* find_member_border(std::string_view name) const;
@@ -159,6 +162,7 @@ class ClusterState {
   mutable std::shared_ptr<const EncodedResources> encoded_resources_;
   LeaseMap leases_;
   LongHoldLedger long_holds_;
+  MoveTable moves_;
   boost::unordered_flat_map<HostId, Incarnation> incarnations_;
   std::map<Ipv4Address, AddressUse> inactive_addresses_;
   std::uint64_t next_lease_id_ = 1;

@@ -22,6 +22,7 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
   } else if (scope == StateScope::Border) {
     snapshot.mutable_resources()->clear_vms();
     snapshot.clear_recent_request_ids();
+    snapshot.clear_moves();
     for (proto::HostBlocksSnapshot& blocks : *snapshot.mutable_host_blocks()) {
       blocks.clear_owner_counts();
     }
@@ -47,6 +48,7 @@ Result<ClusterState> ClusterState::decode_snapshot(std::string_view encoded_snap
   state.revoke_all_epoch_ = snapshot.revoke_all_epoch();
   state.recent_request_ids_.assign(snapshot.recent_request_ids().begin(),
                                    snapshot.recent_request_ids().end());
+  BLOCKNAT_RETURN_IF_ERROR(state.moves_.import_snapshot(snapshot));
   state.refresh_addresses();
   return state;
 }
@@ -82,6 +84,7 @@ std::string ClusterState::encode_snapshot(StateScope scope, bool includes_releas
   snapshot.set_is_history_known(revoke_all_epoch_ != 0 &&
                                 !leases_.do_new_addresses_need_probation());
   if (is_full) {
+    moves_.export_snapshot(snapshot);
     snapshot.mutable_recent_request_ids()->Add(recent_request_ids_.begin(),
                                                recent_request_ids_.end());
   }

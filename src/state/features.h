@@ -23,6 +23,8 @@ enum class Feature : std::uint8_t {
   DirectEgress = 3,
   /// Agents enforce Vm.suspended, Vm.additional_prefixes and Gateway.denied_destinations.
   VmPolicy = 8,
+  /// A VM's flows and blocks follow it between two hosts whose agents support this too (S13).
+  Migration = 9,
   /// Agents enforce Gateway.max_kbit_per_second_per_vm.
   BandwidthLimits = 10,
   /// A change of Vm.guest_id ends the attachment, and agents attach such a VM by its label.
@@ -46,6 +48,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::Witnesses, .name = "witnesses", .concerns_borders = true},
     {.feature = Feature::DirectEgress, .name = "direct_egress", .concerns_borders = true},
     {.feature = Feature::VmPolicy, .name = "vm_policy", .concerns_agents = true},
+    {.feature = Feature::Migration, .name = "migration", .concerns_borders = true},
     {.feature = Feature::BandwidthLimits, .name = "bandwidth_limits", .concerns_agents = true},
     {.feature = Feature::GuestIds, .name = "guest_ids", .concerns_agents = true},
     {.feature = Feature::LongHolds, .name = "long_holds", .concerns_borders = true},

@@ -173,7 +173,14 @@ std::vector<BlockKey> LeaseMap::quarantine_moved_ports(BlockKey ports, std::uint
 }
 
 Status LeaseMap::grant_block(BlockKey key, const LeaseTerms& terms) {
-  if (terms.is_reissued) {
+  if (terms.is_transferred) {
+    if (const Block* block = find_block(key);
+        block == nullptr || block->state != BlockState::Leased) {
+      return make_error("block {}:{} cannot be transferred: it is not leased",
+                        to_string(key.address), key.first_port);
+    }
+    set_block_state(*find_position(key), BlockState::Free);
+  } else if (terms.is_reissued) {
     const Block* block = find_block(key);
     if (block == nullptr || block->state != BlockState::Quarantined ||
         get_owners(*block) != terms.owners) {

@@ -82,6 +82,8 @@ struct LeaseTerms {
   HostId host_id;
   LeaseOwners owners;
   bool is_reissued = false;
+  /// The block is leased, and changes its holder (S13). It counts as reissued too.
+  bool is_transferred = false;
 };
 
 /// Returns one leased block's term in the lease digest, which is the XOR of all terms.

@@ -373,7 +373,8 @@ void TestRegion::send_border_report(std::size_t index) {
   proto::BorderReport& report = border.report;
   report.set_report_sequence(report.report_sequence() + 1);
   *report.mutable_node_version() = make_version(*this, border.name);
-  *report.mutable_applied_revision() = to_proto(border.follower.get_revision());
+  *report.mutable_applied_revision() =
+      to_proto(border.reported_revision.value_or(border.follower.get_revision()));
   *report.mutable_replaced_state() =
       border.follower.describe_replaced_state(report.boot_id()).value_or(proto::StateSummary());
   if (border.syncs_disk) {

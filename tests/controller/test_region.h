@@ -62,6 +62,8 @@ struct TestBorder {
   bool syncs_disk = true;
   bool answers_second_round = true;
   bool reaches_witnesses = true;
+  /// Replaces the applied revision in its reports.
+  std::optional<Revision> reported_revision;
   /// The controllers that exchange no message with this border.
   std::set<std::string> unreachable_controllers;
   LogFollower follower;

@@ -1,4 +1,4 @@
-// `border drain|undrain|confirm-down`, `address drain|undrain` and `vm suspend|resume`.
+// `border drain|undrain|confirm-down`, `address drain|undrain` and `vm`.
 
 #include <boost/json/serialize.hpp>
 
@@ -54,6 +54,27 @@ void add_confirm_down_command(CLI::App& group, const GlobalOptions& options) {
   });
 }
 
+void add_migration_commands(CLI::App& group, const GlobalOptions& options) {
+  for (CLI::App* command :
+       {group.add_subcommand("migrate", "Declare the VM on another host, and move its flows there"),
+        group.add_subcommand("announce-migration",
+                             "Copy the VM's flows to the host on which its guest will run")}) {
+    auto& parameters = bind_verb_command(*command, options, "vms");
+    command->add_option("--host", parameters["host"], "The destination")->required();
+    command->add_option("--interface", parameters["interface"],
+                        "The VM's interface there (default: the announced or the current one)");
+    command->add_option("--guest-id", parameters["guest_id"],
+                        "Fail unless this is the VM's guest_id");
+  }
+  bind_verb_command(
+      *group.add_subcommand("allow-migration",
+                            "Let the credential of another hypervisor move the VM to that host"),
+      options, "vms");
+  bind_verb_command(
+      *group.add_subcommand("cancel-migration", "Undo announce-migration and allow-migration"),
+      options, "vms");
+}
+
 }  // namespace
 
 void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
@@ -65,11 +86,12 @@ void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
                     options, "borders");
   add_confirm_down_command(border, options);
 
-  CLI::App& vm = *app.add_subcommand("vm", "Cut a VM off from the internet")->require_subcommand(1);
+  CLI::App& vm = *app.add_subcommand("vm", "Suspend or migrate a VM")->require_subcommand(1);
   bind_verb_command(*vm.add_subcommand("suspend", "End the VM's flows, and refuse new ones"),
                     options, "vms");
   bind_verb_command(*vm.add_subcommand("resume", "Let a suspended VM connect again"), options,
                     "vms");
+  add_migration_commands(vm, options);
 
   CLI::App& address =
       *app.add_subcommand("address", "Retire public addresses")->require_subcommand(1);

@@ -26,6 +26,13 @@ json::object encode_comparable_fields(const proto::Border& border) {
 json::object encode_comparable_fields(const proto::Vm& vm) {
   json::object fields = config::encode_resource(vm);
   fields["suspended"] = vm.suspended();
+  if (vm.allows_migration()) {
+    fields["allows_migration"] = true;
+  }
+  if (vm.has_announced_destination()) {
+    fields["announced_host"] = vm.announced_destination().host();
+    fields["announced_interface"] = vm.announced_destination().interface();
+  }
   return fields;
 }
 

@@ -5,6 +5,7 @@
 #include "api/changes/change_encoding.h"
 #include "api/changes/change_impact.h"
 #include "api/changes/gateway_warnings.h"
+#include "api/changes/move_conditions.h"
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
 #include "api/router.h"
@@ -45,7 +46,8 @@ bool needs_vm_policy(const proto::ApplyRequest& request) {
 std::size_t count_declarations(const proto::ApplyRequest& request) {
   return (request.has_settings() ? 1 : 0) + request.borders_size() + request.hosts_size() +
          request.gateways_size() + request.vms_size() + request.border_drains_size() +
-         request.address_drains_size() + request.vm_suspensions_size();
+         request.address_drains_size() + request.vm_suspensions_size() +
+         request.vm_migrations_size();
 }
 
 /// Such a request cuts no flow, so it needs no preview.
@@ -56,7 +58,8 @@ bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequ
     });
   };
   return !request.prune() && request.deletions().empty() && request.vm_suspensions().empty() &&
-         request.address_drains().empty() && are_new(request.hosts(), resources.get_hosts()) &&
+         request.vm_migrations().empty() && request.address_drains().empty() &&
+         are_new(request.hosts(), resources.get_hosts()) &&
          are_new(request.gateways(), resources.get_gateways()) &&
          are_new(request.vms(), resources.get_vms());
 }
@@ -100,7 +103,9 @@ struct PreparedChange {
 using PreparationResult = tl::expected<PreparedChange, HttpResponse>;
 
 /// Touches no shared state, so it can run on the worker thread.
-PreparationResult prepare_change(const ResourceSet& resources, Result<proto::ApplyRequest> decoded,
+PreparationResult prepare_change(const ResourceSet& resources,
+                                 const MoveConditions& move_conditions,
+                                 Result<proto::ApplyRequest> decoded,
                                  const ChangeOptions& options) {
   if (!decoded) {
     return tl::make_unexpected(make_error_response(ErrorCode::Invalid, decoded.error().message));
@@ -145,7 +150,7 @@ PreparationResult prepare_change(const ResourceSet& resources, Result<proto::App
   if (options.is_dry_run ||
       (!options.is_confirmed && !only_creates_resources(resources, change.request))) {
     // This controller may lag, so only the leader's verdict can reject a real write.
-    if (auto plan = plan_apply(resources, change.request)) {
+    if (auto plan = plan_apply(resources, change.request, move_conditions)) {
       change.preview = std::move(*plan);
       change.cuts = find_flow_cuts(resources, change.preview);
     } else if (options.is_dry_run) {
@@ -183,12 +188,15 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
   void start_preparation() {
     ++preview_count_;
     if (body_->size() <= kMaxInlineBodyBytes) {
-      handle_prepared(prepare_change(context_.get_resources(), decode_(*body_), options_));
+      handle_prepared(prepare_change(context_.get_resources(),
+                                     make_move_conditions(context_.control_plane), decode_(*body_),
+                                     options_));
       return;
     }
     context_.planning_worker.submit_job(
-        [resources = context_.get_resources(), decode = decode_, body = body_, options = options_] {
-          return prepare_change(resources, decode(*body), options);
+        [resources = context_.get_resources(), moves = MoveConditionsCopy(context_.control_plane),
+         decode = decode_, body = body_, options = options_] {
+          return prepare_change(resources, moves.get_conditions(), decode(*body), options);
         },
         bind_stage(&Operation::handle_prepared));
   }

@@ -18,6 +18,9 @@ PreviousHostTracker::PreviousHostTracker(const ResourceSet& resources,
   for (const proto::VmSuspension& suspension : request.vm_suspensions()) {
     add_vm(suspension.name(), /*is_deleted=*/false);
   }
+  for (const proto::VmMigration& migration : request.vm_migrations()) {
+    add_vm(migration.name(), /*is_deleted=*/false);
+  }
   for (const proto::ResourceReference& deletion : request.deletions()) {
     if (deletion.kind() == proto::RESOURCE_KIND_VM) {
       add_vm(deletion.name(), /*is_deleted=*/true);
@@ -43,7 +46,19 @@ std::vector<std::string> PreviousHostTracker::poll_pending_hosts(
   for (const auto& [host_id, host] : pending_hosts_) {
     names.push_back(host.name);
   }
+  add_move_sources(control_plane.get_state(), names);
   return names;
+}
+
+void PreviousHostTracker::add_move_sources(const ClusterState& state,
+                                           std::vector<std::string>& names) const {
+  for (const auto& [move_id, move] : state.get_moves().get_moves()) {
+    const std::string& host = move.source().host();
+    if ((move.is_declared() || move.is_cancelled()) && named_vms_.contains(move.source().name()) &&
+        std::ranges::count(names, host) == 0) {
+      names.push_back(host);
+    }
+  }
 }
 
 void PreviousHostTracker::select_hosts(controller::ControlPlane& control_plane,

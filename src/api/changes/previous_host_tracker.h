@@ -10,7 +10,7 @@
 namespace blocknat::api {
 
 /// Tracks the hosts that have lost the VMs of a request, through it or through an earlier one, and
-/// may still forward for them.
+/// may still forward for them, or relay for their moves.
 class PreviousHostTracker {
  public:
   /// `resources` is the state before the request is committed.
@@ -35,6 +35,7 @@ class PreviousHostTracker {
 
   void select_hosts(controller::ControlPlane& control_plane, const VmDepartures& departures,
                     const Revision& revision);
+  void add_move_sources(const ClusterState& state, std::vector<std::string>& names) const;
   bool may_repeat_departure(const ResourceSet& resources) const;
   void add_host(HostId host_id, const std::string& name, const Revision& revision);
 

@@ -37,6 +37,11 @@ RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyR
     add_host(vm.host(), WaitPolicy::Always);
     declared_vm_hosts_.insert(vm.host());
   }
+  for (const proto::VmMigration& migration : request.vm_migrations()) {
+    add_vm_host(resources.get_vms().find_by_name(migration.name()), WaitPolicy::Never);
+    add_host(migration.host(), WaitPolicy::Always);
+    declared_vm_hosts_.insert(migration.host());
+  }
   for (const proto::VmSuspension& suspension : request.vm_suspensions()) {
     add_vm_host(resources.get_vms().find_by_name(suspension.name()), WaitPolicy::Always);
     suspension_names_.push_back(suspension.name());

@@ -1,4 +1,4 @@
-// Writes: apply, PUT, DELETE, drains, suspensions and confirm-down.
+// Writes: apply, PUT, DELETE, drains, suspensions, migrations and confirm-down.
 
 #include <spdlog/spdlog.h>
 
@@ -82,6 +82,32 @@ Decoder make_suspension_decoder(bool is_suspended, const Request& request) {
   proto::VmSuspension& suspension = *change.add_vm_suspensions();
   suspension.set_name(require_valid_name(request));
   suspension.set_suspended(is_suspended);
+  return make_constant_decoder(change);
+}
+
+Decoder make_migration_decoder(proto::VmMigration::Action action, const Request& request) {
+  proto::ApplyRequest change;
+  proto::VmMigration& migration = *change.add_vm_migrations();
+  migration.set_name(require_valid_name(request));
+  migration.set_action(action);
+  if (action == proto::VmMigration::ALLOW || action == proto::VmMigration::CANCEL) {
+    return make_constant_decoder(change);
+  }
+  const auto get_parameter = [&](const char* name) {
+    std::string value = request.get_text(name);
+    // A command with a string that is not UTF-8 could not be decoded.
+    if (config::escape_input(value) != value) {
+      throw ApiError(ErrorCode::Invalid, "{}: {} is invalid", name, config::quote_input(value));
+    }
+    return value;
+  };
+  migration.set_host(get_parameter("host"));
+  migration.set_interface(get_parameter("interface"));
+  migration.set_guest_id(get_parameter("guest_id"));
+  if (!is_valid_name(migration.host())) {
+    throw ApiError(ErrorCode::Invalid, "host: {} is not a valid resource name",
+                   config::quote_input(migration.host()));
+  }
   return make_constant_decoder(change);
 }
 
@@ -170,6 +196,16 @@ void add_change_routes(Router& router, ApiContext& context) {
   }
   add_route("POST", "/v1/vms/{}/suspend", std::bind_front(make_suspension_decoder, true));
   add_route("POST", "/v1/vms/{}/resume", std::bind_front(make_suspension_decoder, false));
+  add_route("POST", "/v1/vms/{}/migrate",
+            std::bind_front(make_migration_decoder, proto::VmMigration::COMPLETE),
+            {"host", "interface", "guest_id"});
+  add_route("POST", "/v1/vms/{}/announce-migration",
+            std::bind_front(make_migration_decoder, proto::VmMigration::ANNOUNCE),
+            {"host", "interface", "guest_id"});
+  add_route("POST", "/v1/vms/{}/allow-migration",
+            std::bind_front(make_migration_decoder, proto::VmMigration::ALLOW));
+  add_route("POST", "/v1/vms/{}/cancel-migration",
+            std::bind_front(make_migration_decoder, proto::VmMigration::CANCEL));
   add_route("POST", "/v1/borders/{}/drain", std::bind_front(make_border_drain_decoder, true));
   add_route("POST", "/v1/borders/{}/undrain", std::bind_front(make_border_drain_decoder, false));
   add_route("POST", "/v1/addresses/{}/drain",

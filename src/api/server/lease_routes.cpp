@@ -27,7 +27,8 @@ void append_name(const auto* resource, fmt::memory_buffer& output) {
   }
 }
 
-const proto::Vm* find_attached_vm(const ResourceSet& resources, HostId host_id, VmId vm_id) {
+const proto::Vm* find_attached_vm(const ClusterState& state, HostId host_id, VmId vm_id) {
+  const ResourceSet& resources = state.get_resources();
   // The first attachment ID of a VM is its UID.
   if (const proto::Vm* vm = resources.get_vms().find_by_uid(vm_id.get_value());
       vm != nullptr && VmId(vm->attachment_id()) == vm_id) {
@@ -39,6 +40,11 @@ const proto::Vm* find_attached_vm(const ResourceSet& resources, HostId host_id, 
       return vm;
     }
   }
+  for (const proto::Move* move : state.get_moves().list_host_moves(host_id)) {
+    if (VmId(move->source().attachment_id()) == vm_id) {
+      return &move->source();
+    }
+  }
   return nullptr;
 }
 
@@ -47,7 +53,8 @@ const proto::Vm* find_attached_vm(const ResourceSet& resources, HostId host_id, 
 class LeaseEncoder {
  public:
   LeaseEncoder(const ApiContext& context, const AddressBlocks& address)
-      : resources_(context.get_resources()),
+      : state_(context.control_plane.get_state()),
+        resources_(context.get_resources()),
         leases_(context.get_leases()),
         address_(address),
         address_text_(to_string(address.address)),
@@ -70,13 +77,14 @@ class LeaseEncoder {
     std::string_view separator;
     for (const VmId vm_id : leases_.get_owners(block)) {
       buffer_.append(std::exchange(separator, ","));
-      append_name(find_attached_vm(resources_, block.host_id, vm_id), buffer_);
+      append_name(find_attached_vm(state_, block.host_id, vm_id), buffer_);
     }
     buffer_.append(std::string_view("]}"));
     return {buffer_.data(), buffer_.size()};
   }
 
  private:
+  const ClusterState& state_;
   const ResourceSet& resources_;
   const LeaseMap& leases_;
   const AddressBlocks& address_;

@@ -12,6 +12,16 @@ namespace {
 
 namespace json = boost::json;
 
+const char* get_phase_name(const proto::Move& move) {
+  if (move.is_declared()) {
+    return move.transfer_sequence() != 0 ? "transferred" : "declared";
+  }
+  if (move.is_cancelled()) {
+    return "cancelled";
+  }
+  return move.is_switched() ? "switched" : "announced";
+}
+
 std::string format_age(Duration age) {
   return format_duration(std::chrono::floor<std::chrono::milliseconds>(age));
 }
@@ -201,6 +211,14 @@ json::object encode_status(ApiContext& context, const proto::Vm& vm) {
   status["suspended"] = vm.suspended();
   status["stale"] = context.usage_cache.is_vm_stale(vm);
   status["attachment_id"] = vm.attachment_id();
+  status["allows_migration"] = vm.allows_migration();
+  json::array& moves = status["moves"].emplace_array();
+  for (const proto::Move* move :
+       context.control_plane.get_state().get_moves().list_vm_moves(vm.uid())) {
+    moves.push_back({{"source", move->source().host()},
+                     {"destination", move->destination().host()},
+                     {"phase", get_phase_name(*move)}});
+  }
   return status;
 }
 

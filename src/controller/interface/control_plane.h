@@ -147,6 +147,7 @@ class ControlPlane {
   virtual const ClusterState& get_state() const = 0;
   virtual ClusterStatus get_cluster_status() const = 0;
   virtual HostStatus get_host_status(HostId host_id) = 0;
+  virtual HostMoveSupport get_move_support(HostId host_id) const = 0;
   /// Returns the borders that have reported to this controller, sorted by name.
   virtual std::vector<BorderStatus> get_border_statuses() const = 0;
   /// Returns whether the fault is the border's if it is not connected: this controller has been

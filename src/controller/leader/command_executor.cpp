@@ -28,31 +28,6 @@ void set_drain_deadlines(proto::ApplyRequest& request, WallTime wall_time) {
   }
 }
 
-void execute_apply(const proto::ApplyRequest& request, EntryBuilder& builder,
-                   proto::CommandResult& result) {
-  if (builder.get_state().has_request_id(request.request_id())) {
-    return;
-  }
-  auto change_set = plan_apply(builder.get_state().get_resources(), request);
-  if (!change_set) {
-    *result.mutable_error() = std::move(change_set.error());
-  } else if (const Status status = check_member_addresses(builder.get_state(), *change_set);
-             !status) {
-    *result.mutable_error() = make_apply_error(proto::ApplyError::CONFLICT, status.error().message);
-  } else if (change_set->ByteSizeLong() > kMaxChangeSetBytes) {
-    *result.mutable_error() = make_apply_error(
-        proto::ApplyError::INVALID,
-        fmt::format("the {} changes take {} bytes, above the limit of {} per request: split it",
-                    change_set->changes_size(), change_set->ByteSizeLong(), kMaxChangeSetBytes));
-  } else if (!change_set->changes().empty() || request.request_id() != 0) {
-    change_set->set_request_id(request.request_id());
-    *result.mutable_changes() = *change_set;
-    proto::LogRecord record;
-    *record.mutable_resource_changes() = std::move(*change_set);
-    builder.stage_record(std::move(record));
-  }
-}
-
 void execute_confirm_down(const proto::ConfirmDownRequest& request, Revoker& revoker,
                           MonotonicTime current_time, proto::CommandResult& result) {
   const std::vector<std::string> names(request.borders().begin(), request.borders().end());
@@ -62,6 +37,39 @@ void execute_confirm_down(const proto::ConfirmDownRequest& request, Revoker& rev
 }
 
 }  // namespace
+
+void execute_apply(const proto::ApplyRequest& request, const MoveConditions& move_conditions,
+                   EntryBuilder& builder, proto::CommandResult& result) {
+  if (builder.get_state().has_request_id(request.request_id())) {
+    return;
+  }
+  auto change_set = plan_apply(builder.get_state().get_resources(), request, move_conditions);
+  if (!change_set) {
+    *result.mutable_error() = std::move(change_set.error());
+    return;
+  }
+  std::vector<proto::LogRecord> move_updates = builder.get_state().get_moves().plan_updates(
+      builder.get_state().get_resources(), *change_set);
+  std::size_t byte_count = change_set->ByteSizeLong();
+  for (const proto::LogRecord& record : move_updates) {
+    byte_count += record.ByteSizeLong();
+  }
+  if (const Status status = check_member_addresses(builder.get_state(), *change_set); !status) {
+    *result.mutable_error() = make_apply_error(proto::ApplyError::CONFLICT, status.error().message);
+  } else if (byte_count > kMaxChangeSetBytes) {
+    *result.mutable_error() = make_apply_error(
+        proto::ApplyError::INVALID,
+        fmt::format("the {} changes take {} bytes, above the limit of {} per request: split it",
+                    change_set->changes_size(), byte_count, kMaxChangeSetBytes));
+  } else if (!change_set->changes().empty() || request.request_id() != 0) {
+    change_set->set_request_id(request.request_id());
+    *result.mutable_changes() = *change_set;
+    builder.stage_records(std::move(move_updates));
+    proto::LogRecord record;
+    *record.mutable_resource_changes() = std::move(*change_set);
+    builder.stage_record(std::move(record));
+  }
+}
 
 std::optional<proto::CommandTicket> CommandExecutor::add_command(const std::string& origin,
                                                                  const proto::Command& command,
@@ -115,7 +123,8 @@ bool CommandExecutor::advance_to_confirmed_command(MonotonicTime current_time) {
   return !queue_.empty();
 }
 
-bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker, WallTime wall_time,
+bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker,
+                                    const MoveConditions& move_conditions, WallTime wall_time,
                                     MonotonicTime current_time) {
   remove_expired_executions(current_time);
   for (; current_time >= resume_time_ && builder.get_staged_bytes() < kMaxStagedBytes &&
@@ -128,7 +137,7 @@ bool CommandExecutor::plan_commands(EntryBuilder& builder, Revoker& revoker, Wal
     result.set_command_id(command.command_id());
     if (command.has_apply()) {
       set_drain_deadlines(*command.mutable_apply(), wall_time);
-      execute_apply(command.apply(), builder, result);
+      execute_apply(command.apply(), move_conditions, builder, result);
     } else {
       execute_confirm_down(command.confirm_down(), revoker, current_time, result);
     }

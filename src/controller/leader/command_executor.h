@@ -8,8 +8,13 @@
 #include "base/wall_time.h"
 #include "controller/fencing/revoker.h"
 #include "protocol/controller_peer.pb.h"
+#include "state/resources/move_table.h"
 
 namespace blocknat::controller {
+
+/// Stages the changes of `request`, or sets the error of `result`.
+void execute_apply(const proto::ApplyRequest& request, const MoveConditions& move_conditions,
+                   EntryBuilder& builder, proto::CommandResult& result);
 
 /// An API client is answered, and a command is no longer repeated, after this long.
 inline constexpr Duration kCommandTimeout = 10s;
@@ -32,8 +37,8 @@ class CommandExecutor {
                                                   MonotonicTime current_time);
   void confirm_ticket(const proto::CommandTicket& ticket);
   /// Executes as many commands as fit the entry. Returns whether results wait for its commit.
-  bool plan_commands(EntryBuilder& builder, Revoker& revoker, WallTime wall_time,
-                     MonotonicTime current_time);
+  bool plan_commands(EntryBuilder& builder, Revoker& revoker, const MoveConditions& move_conditions,
+                     WallTime wall_time, MonotonicTime current_time);
   void handle_commit(const Revision& revision);
   std::vector<RoutedResult> take_results() { return std::exchange(released_results_, {}); }
   /// Returns, once, how long a large queued command may occupy the controllers, or zero.

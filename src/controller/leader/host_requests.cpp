@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/allocation/block_allocator.h"
+#include "controller/leader/move_planner.h"
 
 namespace blocknat::controller {
 namespace {
@@ -19,13 +20,18 @@ bool can_register(const Incarnation& incarnation, const proto::AgentReport& repo
          report.process_nonce() != incarnation.process_nonce && report.incarnation() == 0;
 }
 
+/// The holder of a reissued, transferred or sealed block does not know all of its flows.
+bool is_revoked_by_release(const HostBlock& block, const proto::ReleasedLease& lease) {
+  return block.is_reissued || lease.needs_revocation();
+}
+
 /// Returns the block if `lease` names one that the host can release.
 const HostBlock* find_released_block(const LeaseMap& leases, HostId host_id,
                                      const proto::ReleasedLease& lease) {
   const HostBlock* block = leases.find_host_block(host_id, LeaseId(lease.lease_id()));
-  // The holder of a reissued block knows nothing of the flows before it, so a release revokes it.
-  return block != nullptr && (!block->is_reissued || block->state == BlockState::Leased) ? block
-                                                                                         : nullptr;
+  const bool is_released = block != nullptr && (!is_revoked_by_release(*block, lease) ||
+                                                block->state == BlockState::Leased);
+  return is_released ? block : nullptr;
 }
 
 BlockAllocator make_allocator(const ClusterState& state, const Pool& pool, HostId host_id,
@@ -74,19 +80,20 @@ std::size_t plan_releases(EntryBuilder& builder, HostId host_id, const proto::Ag
   proto::BlockList ready_blocks;
   proto::BlockList probation_blocks;
   probation_blocks.set_needs_probation(true);
-  proto::BlockList reissued_blocks;
+  proto::BlockList revoked_blocks;
   for (const proto::ReleasedLease& lease : report.released_leases()) {
     // Only the incarnation that held a lease knows that its holds have ended (S6).
     const HostBlock* block = find_released_block(builder.get_state().get_leases(), host_id, lease);
     if (block != nullptr && lease.lease_id() > report.incarnation() &&
         keys.insert(block->key).second) {
       proto::BlockList& free_blocks = lease.needs_probation() ? probation_blocks : ready_blocks;
-      (block->is_reissued ? reissued_blocks : free_blocks).add_block_keys(block->key.to_integer());
+      (is_revoked_by_release(*block, lease) ? revoked_blocks : free_blocks)
+          .add_block_keys(block->key.to_integer());
     }
   }
   builder.stage_transition(std::move(ready_blocks), BlockState::Free);
   builder.stage_transition(std::move(probation_blocks), BlockState::Free);
-  builder.stage_transition(std::move(reissued_blocks), BlockState::Fencing);
+  builder.stage_transition(std::move(revoked_blocks), BlockState::Fencing);
   return keys.size();
 }
 
@@ -142,6 +149,11 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
       if (extract.released_leases_size() < kMaxReleasesPerRequest &&
           find_released_block(revealed_state.get_leases(), host_id, lease) != nullptr) {
         *extract.add_released_leases() = lease;
+      }
+    }
+    for (const proto::MoveReport& move : report.moves()) {
+      if (is_move_report_due(revealed_state, host_id, move)) {
+        *extract.add_moves() = move;
       }
     }
     if (has_new_long_holds(revealed_state, host_id, report)) {

@@ -26,6 +26,9 @@ void Leader::add_host_request(proto::HostRequest request, MonotonicTime current_
   // A registration belongs to no gateway.
   RequestPriority priority = request.report().incarnation() == 0 ? RequestPriority::FrequentUrgent
                                                                  : RequestPriority::AheadOfNeed;
+  if (!request.report().moves().empty()) {
+    priority = RequestPriority::OccasionalUrgent;
+  }
   for (const proto::BlockDemand& demand : request.report().demands()) {
     priority = std::max(priority, pacer_.record_demand(GatewayId(demand.gateway_id()),
                                                        demand.urgent(), current_time));
@@ -104,11 +107,12 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
     plan_features();
     long_holds_.plan_clock(current_time);
     revoker_->plan_revocations(current_time);
+    moves_.end_abandoned_moves(current_time);
     builder_.stage_records(addresses_.plan_inactive_addresses(wall_time, current_time));
   }
   plan_history_loss();
-  const bool has_command_results =
-      commands_.plan_commands(builder_, *revoker_, wall_time, current_time);
+  const bool has_command_results = commands_.plan_commands(
+      builder_, *revoker_, moves_.get_conditions(current_time), wall_time, current_time);
   // The addresses that wait for a RevokeAll are checked again at each maintenance.
   if (builder_.has_gateway_change() || (is_maintenance_due && addresses_.has_waiting_addresses())) {
     builder_.clear_gateway_change();
@@ -116,7 +120,7 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
   }
   if (has_command_results || writer_.has_staged_records() || has_backlog_ ||
       current_time >= get_next_deadline()) {
-    plan_host_requests(current_time);
+    plan_host_requests(wall_time, current_time);
   }
   // An entry without records tells the history that the times of its predecessors are doubtful.
   const bool was_clock_contradicted =
@@ -125,7 +129,7 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
          (is_clock_contradicted_ && !was_clock_contradicted);
 }
 
-void Leader::plan_host_requests(MonotonicTime current_time) {
+void Leader::plan_host_requests(WallTime wall_time, MonotonicTime current_time) {
   // Borders that have lost every controller keep forwarding, and would drop a new lease's packets.
   const auto& members = dependencies_.view.get_member_borders();
   const bool may_grant =
@@ -141,6 +145,7 @@ void Leader::plan_host_requests(MonotonicTime current_time) {
     }
     change_count +=
         1 + plan_host_request(builder_, long_holds_, request, dependencies_.random, current_time);
+    change_count += moves_.plan_reports(request, may_grant, wall_time.unix_ms, current_time);
   }
   queued_priority_ = RequestPriority::AheadOfNeed;
   has_backlog_ = !host_requests_.is_empty();

@@ -11,6 +11,7 @@
 #include "controller/leader/command_executor.h"
 #include "controller/leader/host_request_queue.h"
 #include "controller/leader/long_hold_planner.h"
+#include "controller/leader/move_planner.h"
 #include "controller/log/history_monitor.h"
 
 namespace blocknat::controller {
@@ -61,7 +62,7 @@ class Leader {
   bool plan_entry(WallTime wall_time, MonotonicTime current_time);
   void plan_history_loss();
   /// Stages the records for as many requests as fit one entry, in arrival order.
-  void plan_host_requests(MonotonicTime current_time);
+  void plan_host_requests(WallTime wall_time, MonotonicTime current_time);
 
   Dependencies dependencies_;
   std::uint64_t term_;
@@ -70,6 +71,7 @@ class Leader {
   EntryBuilder builder_;
   AddressReconciler addresses_;
   LongHoldPlanner long_holds_{builder_};
+  MovePlanner moves_{dependencies_.view, builder_, dependencies_.output};
   HostRequestQueue host_requests_;
   /// The highest in `host_requests_`.
   RequestPriority queued_priority_ = RequestPriority::AheadOfNeed;

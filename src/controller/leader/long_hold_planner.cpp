@@ -14,9 +14,21 @@ constexpr Duration kMaxClockInterval = 60s;
 /// Every node may visit all holds when the clock advances.
 constexpr Duration kClockIntervalPerHold = 100us;
 
+/// Returns whether `block` is leased to the source of a move to the host, which may translate on
+/// it.
+bool is_moving_to_host(const ClusterState& state, const Block& block, HostId host_id) {
+  return std::ranges::any_of(state.get_moves().list_host_moves(host_id),
+                             [&](const proto::Move* move) {
+                               return state.get_leases().get_owners(block) ==
+                                      LeaseOwners{VmId(move->source().attachment_id())};
+                             });
+}
+
 /// Returns the bits of `hold` for the ports that the host's streams may have used: those of its own
-/// blocks, and those that a restore or a move of their address has revoked.
-std::uint64_t find_permitted_bits(const LeaseMap& leases, HostId host_id, const LongHold& hold) {
+/// blocks, of blocks that are moving to it, and those that a restore or a move of their address has
+/// revoked.
+std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, const LongHold& hold) {
+  const LeaseMap& leases = state.get_leases();
   const auto [address, first_port] = hold.group_endpoint;
   const AddressBlocks* const blocks = leases.find_address(address);
   std::uint64_t port_bits = 0;
@@ -25,7 +37,8 @@ std::uint64_t find_permitted_bits(const LeaseMap& leases, HostId host_id, const 
     const BlockKey key{address, static_cast<std::uint16_t>(port & -blocks->block_size)};
     if (const Block* const block = leases.find_block(key);
         block != nullptr && block->state != BlockState::Free &&
-        (block->host_id == host_id || !block->host_id.is_valid())) {
+        (block->host_id == host_id || !block->host_id.is_valid() ||
+         is_moving_to_host(state, *block, host_id))) {
       port_bits |= LongHold::make_port_bits(key.first_port, blocks->block_size);
     }
   }
@@ -56,7 +69,7 @@ std::size_t LongHoldPlanner::plan_batch(HostId host_id, const proto::AgentReport
   for (const proto::LongHold& message : report.long_holds()) {
     std::optional<LongHold> hold = decode_long_hold(message);
     if (hold) {
-      hold->port_bits = find_permitted_bits(state.get_leases(), host_id, *hold);
+      hold->port_bits = find_permitted_bits(state, host_id, *hold);
     }
     if (hold && hold->port_bits != 0) {
       append_long_hold(*hold, 0s, *output.mutable_holds());

@@ -7,12 +7,23 @@
 #include "base/time.h"
 #include "controller/interface/control_plane.h"
 #include "protocol/controller_peer.pb.h"
+#include "state/features.h"
 #include "state/resources/resource_set.h"
 #include "state/revision.h"
 
 namespace blocknat::controller {
 
+/// Three heartbeats of an idle agent.
+inline constexpr Duration kHostConnectionTimeout = 3500ms;
+
 struct HostRecord {
+  bool is_connected(MonotonicTime current_time) const {
+    return report_time && current_time - *report_time < kHostConnectionTimeout;
+  }
+  HostMoveSupport get_move_support(MonotonicTime current_time) const {
+    return {has_feature(node_version.features(), Feature::Migration), is_connected(current_time)};
+  }
+
   /// When any controller last heard the host's current incarnation.
   std::optional<MonotonicTime> report_time;
   std::optional<MonotonicTime> border_report_time;

@@ -18,6 +18,14 @@ std::uint64_t hash_version(std::uint64_t digest, const Resource& resource) {
   return combine_hashes(combine_hashes(digest, resource.uid()), resource.generation());
 }
 
+/// Returns the declaration of the host of `move` that is not `host`.
+const proto::Host& get_move_peer(const ResourceSet& resources, const proto::Move& move,
+                                 const proto::Host& host) {
+  const proto::Host* peer =
+      resources.get_hosts().find_by_uid(get_peer_id(move, HostId(host.uid())).get_value());
+  return peer != nullptr ? *peer : proto::Host::default_instance();
+}
+
 void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease::State state,
                bool supports_long_holds, proto::AgentUpdate& update) {
   const LeaseMap& leases = cluster.get_leases();
@@ -167,6 +175,13 @@ void HostViewBuilder::invalidate_gateway_hosts(GatewayId gateway_id,
     summaries_.erase(host_id);
     changed_hosts.push_back(host_id);
   }
+  for (const auto& [move_id, move] : state_.get_moves().get_moves()) {
+    if (GatewayId(move.source().gateway_uid()) == gateway_id) {
+      for (const proto::Vm* vm : {&move.source(), &move.destination()}) {
+        summaries_.erase(changed_hosts.emplace_back(vm->host_uid()));
+      }
+    }
+  }
 }
 
 std::uint32_t HostViewBuilder::get_published_floor(GatewayId gateway_id) {
@@ -230,6 +245,11 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
     summary.vms.emplace_back(vm.gateway_uid(), vm.attachment_id());
   }
   std::ranges::sort(summary.vms);
+  for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {
+    digest = combine_hashes(digest, hash_bytes(move->SerializeAsString()));
+    digest = hash_version(digest, get_move_peer(resources, *move, host));
+    gateway_ids.emplace(move->source().gateway_uid());
+  }
   for (const GatewayId gateway_id : gateway_ids) {
     digest = hash_version(digest, *resources.get_gateways().find_by_uid(gateway_id.get_value()));
     digest = combine_hashes(digest, get_published_floor(gateway_id));
@@ -255,6 +275,11 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
     if (!omits_restricted_vms || !is_restricted(vm)) {
       *config.add_vms() = vm;
     }
+  }
+  for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {
+    proto::HostMove& host_move = *config.add_moves();
+    *host_move.mutable_move() = *move;
+    *host_move.mutable_peer() = get_move_peer(resources, *move, host);
   }
 }
 

@@ -42,6 +42,10 @@ proto::Vm extract_placement(proto::Vm vm) {
   vm.clear_generation();
   vm.clear_attachment_id();
   vm.clear_suspended();
+  vm.clear_has_late_guest_id();
+  vm.clear_previous_attachment_id();
+  vm.clear_announced_destination();
+  vm.clear_allows_migration();
   set_additional_prefixes(vm, list_additional_prefixes(vm));
   vm.set_next_hop(vm.next_hop() == 0 ? kDefaultNextHop.get_value() : vm.next_hop());
   return vm;
@@ -53,6 +57,11 @@ bool has_source_address(const proto::Vm& vm, Ipv4Address address) {
                              [&](Ipv4Prefix prefix) { return prefix.contains(address); });
 }
 
+PlanStatus reject_suspended_vm(const proto::Vm& vm) {
+  return reject_resource(ApplyError::FORBIDDEN, vm,
+                         "is suspended, so only an orchestrator may change it");
+}
+
 /// A suspended VM keeps its interface, and its address in its gateway, so that its guest cannot be
 /// declared again.
 PlanStatus check_suspensions(const ResourceSet& resources, const proto::Vm& vm) {
@@ -62,8 +71,7 @@ PlanStatus check_suspensions(const ResourceSet& resources, const proto::Vm& vm) 
     return {};
   }
   if (current != nullptr && current->suspended()) {
-    return reject_resource(ApplyError::FORBIDDEN, vm,
-                           "is suspended, so only an orchestrator may change it");
+    return reject_suspended_vm(vm);
   }
   const proto::Gateway* gateway = resources.get_gateways().find_by_name(vm.gateway());
   if (gateway == nullptr) {
@@ -92,6 +100,42 @@ PlanStatus check_vm_host(const ResourceSet& resources, const std::string& vm_nam
                   current->host()));
 }
 
+/// A move needs the consent of both hosts. The source allows it. The destination names itself and
+/// the guest that it has received: by its `guest_id`, or without one by its interface.
+bool may_host_migrate(const proto::Vm& vm, const proto::VmMigration& migration,
+                      const std::string& host) {
+  const bool is_source = vm.host() == host;
+  const std::string& announced_host = vm.announced_destination().host();
+  const bool names_guest = vm.guest_id().empty() ? migration.interface() == vm.interface()
+                                                 : migration.guest_id() == vm.guest_id();
+  switch (migration.action()) {
+    case proto::VmMigration::ALLOW:
+      return is_source;
+    case proto::VmMigration::CANCEL:
+      return is_source || announced_host == host;
+    case proto::VmMigration::ANNOUNCE:
+    case proto::VmMigration::COMPLETE:
+      return migration.host() == host &&
+             (is_source || (vm.allows_migration() && names_guest &&
+                            (announced_host.empty() || announced_host == host)));
+    default:
+      return false;
+  }
+}
+
+PlanStatus check_host_migration(const ResourceSet& resources, const proto::VmMigration& migration,
+                                const std::string& host) {
+  const proto::Vm* vm = resources.get_vms().find_by_name(migration.name());
+  if (vm == nullptr || !may_host_migrate(*vm, migration, host)) {
+    return reject_request(
+        ApplyError::FORBIDDEN,
+        fmt::format("hypervisor {:?} may not migrate vm {:?}: the VM's host must allow that, and "
+                    "the destination must name itself and the VM's guest_id, or else its interface",
+                    host, migration.name()));
+  }
+  return vm->suspended() ? reject_suspended_vm(*vm) : PlanStatus();
+}
+
 PlanStatus check_host_request(const ResourceSet& resources, const proto::ApplyRequest& request) {
   const std::string& host = request.scope().host();
   const bool deletes_only_vms =
@@ -99,7 +143,8 @@ PlanStatus check_host_request(const ResourceSet& resources, const proto::ApplyRe
                   [](const auto& deletion) { return deletion.kind() == proto::RESOURCE_KIND_VM; });
   if (!deletes_only_vms ||
       has_other_changes(request, {proto::ApplyRequest::kVmsFieldNumber,
-                                  proto::ApplyRequest::kDeletionsFieldNumber})) {
+                                  proto::ApplyRequest::kDeletionsFieldNumber,
+                                  proto::ApplyRequest::kVmMigrationsFieldNumber})) {
     return reject_request(
         ApplyError::FORBIDDEN,
         fmt::format("hypervisor {:?} may only declare and delete the VMs on that host", host));
@@ -115,6 +160,9 @@ PlanStatus check_host_request(const ResourceSet& resources, const proto::ApplyRe
   }
   for (const proto::ResourceReference& deletion : request.deletions()) {
     BLOCKNAT_RETURN_IF_ERROR(check_vm_host(resources, deletion.name(), host));
+  }
+  for (const proto::VmMigration& migration : request.vm_migrations()) {
+    BLOCKNAT_RETURN_IF_ERROR(check_host_migration(resources, migration, host));
   }
   return {};
 }

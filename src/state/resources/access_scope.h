@@ -22,7 +22,8 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
 
 /// Rejects a request that changes more than `request.scope()` allows:
 /// - A host may create, update and delete VMs that are on it both before and after the change. A VM
-///   therefore moves only if its host deletes it and the other host then creates it.
+///   therefore moves only if its host deletes it, or allows a migration that the other host
+///   completes.
 /// - A tenant may update its gateways, drain its addresses, and move its addresses and VMs between
 ///   those gateways, as long as it loosens nothing that an operator has set: see tenant_limits.h.
 /// - Neither may change a suspended VM, or give its address in its gateway to another VM.

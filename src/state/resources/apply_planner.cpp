@@ -1,12 +1,14 @@
 #include "state/resources/apply_planner.h"
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
 
 #include "base/address.h"
 #include "base/result.h"
 #include "state/resources/access_scope.h"
+#include "state/resources/attachment_planner.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
 #include "state/resources/flow_cuts.h"
@@ -67,8 +69,11 @@ PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
 
 class Planner {
  public:
-  Planner(const ResourceSet& resources, const proto::ApplyRequest& request)
-      : resources_(resources), request_(request) {}
+  Planner(const ResourceSet& resources, const proto::ApplyRequest& request,
+          const MoveConditions& move_conditions)
+      : resources_(resources),
+        request_(request),
+        attachments_(move_conditions, hosts_, last_uids_.vm) {}
 
   tl::expected<proto::ResourceChangeSet, ApplyError> build_plan() {
     BLOCKNAT_RETURN_IF_ERROR(check_request_scope(resources_, request_));
@@ -82,6 +87,8 @@ class Planner {
                                                  std::bind_front(&Planner::complete_vm, this)));
     BLOCKNAT_RETURN_IF_ERROR(vms_.stage_deletions(request_));
     keep_suspended_vms();
+    complete_announced_moves();
+    BLOCKNAT_RETURN_IF_ERROR(stage_vm_migrations());
     BLOCKNAT_RETURN_IF_ERROR(stage_vm_suspensions());
     BLOCKNAT_RETURN_IF_ERROR(stage_border_drains());
     BLOCKNAT_RETURN_IF_ERROR(stage_address_drains());
@@ -196,18 +203,7 @@ class Planner {
       vm.set_next_hop(kDefaultNextHop.get_value());
     }
     set_additional_prefixes(vm, list_additional_prefixes(vm));
-    const bool is_same_attachment =
-        current != nullptr && current->gateway_uid() == vm.gateway_uid() &&
-        current->host_uid() == vm.host_uid() && current->address() == vm.address() &&
-        current->interface() == vm.interface() && current->next_hop() == vm.next_hop() &&
-        (current->guest_id().empty() || current->guest_id() == vm.guest_id());
-    vm.set_has_late_guest_id(is_same_attachment && !vm.guest_id().empty() &&
-                             (current->guest_id().empty() || current->has_late_guest_id()));
-    if (is_same_attachment) {
-      vm.set_attachment_id(current->attachment_id());
-    } else {
-      vm.set_attachment_id(current == nullptr ? vm.uid() : ++last_uids_.vm);
-    }
+    attachments_.assign_attachment(vm, current);
     return {};
   }
 
@@ -216,6 +212,38 @@ class Planner {
     if (request_.scope().has_host()) {
       vms_.cancel_deletions([](const proto::Vm& vm) { return vm.suspended(); });
     }
+  }
+
+  /// A hypervisor deletes a VM when its guest leaves, possibly before the destination declares it.
+  void complete_announced_moves() {
+    if (!request_.scope().has_host()) {
+      return;
+    }
+    vms_.cancel_deletions([this](const proto::Vm& vm) {
+      const bool is_announced = attachments_.find_announced_move(vm) != nullptr;
+      if (is_announced) {
+        vms_.stage_write(make_announced_vm(vm));
+      }
+      return is_announced;
+    });
+  }
+
+  PlanStatus stage_vm_migrations() {
+    for (const proto::VmMigration& migration : request_.vm_migrations()) {
+      const proto::Vm* current = vms_.find(migration.name());
+      if (current == nullptr) {
+        return reject_request(ApplyError::NOT_FOUND,
+                              fmt::format("vm {:?} not found", migration.name()));
+      }
+      if (vms_.is_modified(migration.name())) {
+        return reject_resource(ApplyError::INVALID, *current,
+                               "cannot migrate in a request that also changes it");
+      }
+      proto::Vm vm = *current;
+      BLOCKNAT_RETURN_IF_ERROR(attachments_.apply_migration(migration, vm));
+      vms_.stage_write(std::move(vm));
+    }
+    return {};
   }
 
   PlanStatus stage_vm_suspensions() {
@@ -373,6 +401,15 @@ class Planner {
     return {};
   }
 
+  /// Returns the VMs that are declared or announced on the host before the request.
+  std::vector<const proto::Vm*> list_host_vms(std::uint32_t host_uid) const {
+    std::vector<const proto::Vm*> vms = attachments_.list_announced_vms(HostId(host_uid));
+    for (const std::uint64_t vm_uid : resources_.get_host_vm_uids(host_uid)) {
+      vms.push_back(resources_.get_vms().find_by_uid(vm_uid));
+    }
+    return vms;
+  }
+
   /// A host's VMs have distinct guests, and distinct interfaces unless a label selects the device.
   PlanStatus check_unique_interfaces() const {
     using VmsByKey = boost::unordered_flat_map<std::string, const proto::Vm*>;
@@ -400,17 +437,24 @@ class Planner {
                            vm.interface());
     };
     boost::unordered_flat_map<std::uint32_t, HostVms> hosts;
-    for (const auto& [name, vm] : vms_.get_writes()) {
+    const auto place_vm = [&](const proto::Vm& vm) {
       const auto [host, is_first_vm] = hosts.try_emplace(vm.host_uid());
       if (is_first_vm) {
-        for (const std::uint64_t vm_uid : resources_.get_host_vm_uids(vm.host_uid())) {
-          const proto::Vm* existing = resources_.get_vms().find_by_uid(vm_uid);
+        for (const proto::Vm* existing : list_host_vms(vm.host_uid())) {
           if (!vms_.is_modified(existing->name())) {
             std::ignore = add_vm(host->second, *existing);
           }
         }
       }
-      BLOCKNAT_RETURN_IF_ERROR(add_vm(host->second, vm));
+      return add_vm(host->second, vm);
+    };
+    std::deque<proto::Vm> announced_vms;
+    for (const auto& [name, vm] : vms_.get_writes()) {
+      BLOCKNAT_RETURN_IF_ERROR(place_vm(vm));
+      if (attachments_.find_announced_move(vm) != nullptr ||
+          vm.announced_destination().attachment_id() > resources_.get_last_uids().vm) {
+        BLOCKNAT_RETURN_IF_ERROR(place_vm(announced_vms.emplace_back(make_announced_vm(vm))));
+      }
     }
     return {};
   }
@@ -422,6 +466,7 @@ class Planner {
   TableOverlay<proto::Host> hosts_{resources_};
   TableOverlay<proto::Gateway> gateways_{resources_};
   TableOverlay<proto::Vm> vms_{resources_};
+  AttachmentPlanner attachments_;
   proto::ResourceChangeSet change_set_;
 };
 
@@ -429,8 +474,9 @@ class Planner {
 }  // namespace planning
 
 tl::expected<proto::ResourceChangeSet, proto::ApplyError> plan_apply(
-    const ResourceSet& resources, const proto::ApplyRequest& request) {
-  return planning::Planner(resources, request).build_plan();
+    const ResourceSet& resources, const proto::ApplyRequest& request,
+    const MoveConditions& move_conditions) {
+  return planning::Planner(resources, request, move_conditions).build_plan();
 }
 
 }  // namespace blocknat

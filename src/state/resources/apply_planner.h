@@ -2,6 +2,7 @@
 
 #include <tl/expected.hpp>
 
+#include "state/resources/move_table.h"
 #include "state/resources/resource_set.h"
 
 namespace blocknat {
@@ -11,6 +12,7 @@ namespace blocknat {
 /// Without `prune`, the cost depends on the size of the request and of the hosts that it touches,
 /// not on the size of the region.
 tl::expected<proto::ResourceChangeSet, proto::ApplyError> plan_apply(
-    const ResourceSet& resources, const proto::ApplyRequest& request);
+    const ResourceSet& resources, const proto::ApplyRequest& request,
+    const MoveConditions& move_conditions = {});
 
 }  // namespace blocknat

@@ -112,7 +112,8 @@ FlowCuts find_flow_cuts(const ResourceSet& resources, const proto::ResourceChang
           change.has_vm() ? change.vm().uid() : change.deletion().uid());
       // All flows of the VM are an upper bound for those of a removed prefix.
       if (vm != nullptr &&
-          (vm->attachment_id() != change.vm().attachment_id() ||
+          ((vm->attachment_id() != change.vm().attachment_id() &&
+            vm->attachment_id() != change.vm().previous_attachment_id()) ||
            (change.vm().suspended() && !vm->suspended()) || removes_prefix(*vm, change.vm()))) {
         cuts.ended_attachments.push_back({vm->attachment_id(), vm->host_uid()});
       }

@@ -88,7 +88,8 @@ void ResourceSet::apply_change(const proto::ResourceChange& change) {
       break;
     case proto::ResourceChange::kVm:
       put_vm(change.vm());
-      last_uids_.vm = std::max({last_uids_.vm, change.vm().uid(), change.vm().attachment_id()});
+      last_uids_.vm = std::max({last_uids_.vm, change.vm().uid(), change.vm().attachment_id(),
+                                change.vm().announced_destination().attachment_id()});
       break;
     case proto::ResourceChange::kDeletion:
       delete_resource(change.deletion());
