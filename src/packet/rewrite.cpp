@@ -11,8 +11,13 @@ void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
                         std::uint16_t max_segment_size) {
   auto& tcp = view_header<TcpHeader>(header);
   const std::span bytes(header, std::max<std::size_t>(tcp.get_header_length(), sizeof tcp));
-  const std::uint16_t old_sum = fold_checksum(sum_bytes(bytes));
   const TcpOptionOffsets offsets = find_tcp_options(header, tcp.get_header_length());
+  if (shift.is_zero() &&
+      (offsets.max_segment_size == 0 ||
+       read_half_word(header, offsets.max_segment_size + 2U) <= max_segment_size)) {
+    return;
+  }
+  const std::uint16_t old_sum = fold_checksum(sum_bytes(bytes));
   if (tcp.flags & kTcpSyn) {
     clamp_segment_size(header, offsets, max_segment_size);
   }

@@ -4,6 +4,7 @@
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/layout.h"
+#include "agent/flow/shared_memory.h"
 #include "agent/flow/tracked_words.h"
 #include "agent/flow/vm_limits.h"
 #include "packet/tcp_options.h"
@@ -23,6 +24,11 @@ namespace blocknat::flow {
 using Slot = uint32_t;
 inline constexpr Slot kNoSlot = UINT32_MAX;
 
+/// Returns the value of Control::time_ms at `time_ns`.
+constexpr uint32_t to_time_ms(uint64_t time_ns) {
+  return static_cast<uint32_t>(time_ns / 1'000'000);
+}
+
 #ifndef __bpf__
 class FlowListener {
  public:
@@ -37,9 +43,11 @@ class FlowListener {
 struct TableView {
   VmState* state = nullptr;
   Bucket* tables[2] = {};
-  FlowListener* listener = nullptr;
   /// Null while the VM has no limit in force.
   VmLimits* limits = nullptr;
+  /// False only if no kernel program and no other thread uses the memory.
+  bool is_shared = true;
+  FlowListener* listener = nullptr;
 };
 #endif
 
@@ -68,6 +76,8 @@ struct Context {
 #ifndef __bpf__
   /// Of an ICMP echo's sequence number and payload. Kernel programs leave ICMP to the agent.
   uint32_t echo_digest;
+  /// A hint for open_flow: the result of find_first_probe, or 0.
+  uint32_t first_probe;
 #endif
 
   // Results.
@@ -83,9 +93,7 @@ struct Context {
   /// Those of `flow` before the packet. On the stack they would exceed the limit of Linux 6.1.
   alignas(8) TrackedWords old_words;
 
-  [[gnu::nodebug]] constexpr uint32_t get_time_ms() const {
-    return static_cast<uint32_t>(time_ns / 1'000'000);
-  }
+  [[gnu::nodebug]] constexpr uint32_t get_time_ms() const { return to_time_ms(time_ns); }
 };
 
 constexpr bool needs_tcp_options(uint8_t tcp_flags) {
@@ -103,7 +111,14 @@ inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t buck
 inline void report_flow_event(const Context& context, FlowEvent event);
 /// Called once each time that VmState::has_signal becomes 1.
 inline void signal_agent(const Context& context);
+
+constexpr bool has_other_writers(const Context& /*context*/) {
+  return true;
+}
 #else
+inline bool has_other_writers(const Context& context) {
+  return context.view->is_shared;
+}
 inline VmState* find_vm_state(const Context& context) {
   return context.view->state;
 }
@@ -113,12 +128,35 @@ inline VmLimits* find_vm_limits(const Context& context) {
 inline Bucket* find_bucket(const Context& context, uint32_t table, uint32_t bucket_index) {
   return context.view->tables[table] + bucket_index;
 }
-inline void report_flow_event(const Context& context, FlowEvent event) {
-  context.view->listener->handle_flow_event(event, context.flow);
+[[gnu::always_inline]] inline void report_flow_event(const Context& context, FlowEvent event) {
+  // With a copy, the caller's context can stay in registers.
+  context.view->listener->handle_flow_event(event, Flow(context.flow));
 }
 inline void signal_agent(const Context& context) {
   context.view->listener->handle_signal();
 }
 #endif
+
+/// Like replace_shared and add_shared. The only writer needs no atomic operation, but its stores
+/// keep their order, because it may be killed between any two.
+template <typename Value>
+[[gnu::always_inline]] inline bool replace_word(const Context& context, Value& destination,
+                                                Value expected, Value desired) {
+  if (has_other_writers(context)) {
+    return replace_shared(destination, expected, desired);
+  }
+  if (!have_same_bits(load_shared(destination), expected)) {
+    return false;
+  }
+  store_shared(destination, desired);
+  return true;
+}
+
+template <typename Integer, typename Delta>
+[[gnu::always_inline]] inline Integer add_to_word(const Context& context, Integer& destination,
+                                                  Delta delta) {
+  return has_other_writers(context) ? add_shared(destination, delta)
+                                    : destination += static_cast<Integer>(delta);
+}
 
 }  // namespace blocknat::flow

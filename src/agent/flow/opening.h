@@ -109,6 +109,17 @@ inline bool copy_range(const PortRange* range, PortRange& copy) {
   return copy.lease_id != 0 && copy.lease_id == load_shared(range->lease_id);
 }
 
+/// Returns the public key of the packet in `context` on the port of `range` at `position`. Each
+/// destination sees the ports of a range in another secret order.
+constexpr Key make_public_key(const Context& context, KeyHash destination_hash,
+                              const PortRange& range, uint32_t position) {
+  const uint64_t offset = position * (destination_hash.value >> 16 | 1) + destination_hash.value;
+  Key key = context.key;
+  key.local_address = range.address;
+  key.local_port = static_cast<uint16_t>(range.ports.first + (offset & (range.ports.count - 1U)));
+  return key;
+}
+
 /// Rates the tuple of the VM's port at `position` toward the packet's destination. Unless that is
 /// kUnusable or kSkipped, `context.flow` has the tuple, and `context.slot` its record or kNoSlot.
 BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
@@ -119,12 +130,8 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
   if (!copy_range(entry, range)) {
     return kUnusable;
   }
-  // Each destination sees the ports of a range in another secret order.
-  const uint64_t bits = compute_destination_hash(context->key, vm->hash_seed).value;
-  const uint64_t offset = position * (bits >> 16 | 1) + bits;
-  Key key = context->key;
-  key.local_address = range.address;
-  key.local_port = static_cast<uint16_t>(range.ports.first + (offset & (range.ports.count - 1U)));
+  const Key key = make_public_key(*context, compute_destination_hash(context->key, vm->hash_seed),
+                                  range, position);
   if (skips_used_port != 0 && is_port_used(*vm, key)) {
     return kSkipped;
   }
@@ -190,6 +197,9 @@ BLOCKNAT_FLOW_STEP int claim_private_key(Context* context) {
   if (!link_private_key(*context, context->slot)) {
     return static_cast<int>(OpenResult::NeedsSpace);
   }
+  if (!has_other_writers(*context)) {
+    return static_cast<int>(OpenResult::Opened);
+  }
   const Slot duplicate_slot =
       search_tables(*context, [&](uint32_t table) { return search_duplicate_key(context, table); });
   // After a switch of the tables, the search may have missed the other writer's.
@@ -214,7 +224,7 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
                   .state = FlowState::Opening,
                   .guest_epoch = vm->guest_epoch};
   flow.sequence_shift = flow.timestamp_shift = 0;
-  mark_port_used(*vm, flow.get_key(Direction::Inbound));
+  mark_port_used(*context, *vm, flow.get_key(Direction::Inbound));
   if (flow.protocol == IpProtocol::Tcp) {
     const bool knows_guest = has_predecessor != 0 && has_heard_peer(unpack_connection(flow));
     if (has_predecessor != 0) {
@@ -235,7 +245,7 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
   if (!publish_record(*context, *record, control)) {
     return static_cast<int>(OpenResult::NeedsSpace);
   }
-  add_shared(vm->created_count, 1);
+  add_to_word(*context, vm->created_count, 1);
   count_live_flow(*context, *vm, 1);
   consume_rate_token(*vm, context->time_ns);
   if (vm->has_flow_log) {
@@ -297,7 +307,8 @@ BLOCKNAT_FLOW_STEP int add_record(Context* context, uint32_t position) {
   }
   context->slot = slot;
   const bool is_valid =
-      find_public_key(*context, *vm, slot) == kNoSlot && is_claim_valid(*context, *vm, position);
+      !has_other_writers(*context) ||
+      (find_public_key(*context, *vm, slot) == kNoSlot && is_claim_valid(*context, *vm, position));
   const int result =
       is_valid ? open_claimed_record(context, 0) : static_cast<int>(OpenResult::NeedsPort);
   if (result != static_cast<int>(OpenResult::Opened)) {
@@ -360,7 +371,7 @@ BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t index, int32_t r
     store_shared(vm->peak_tuple_count, tuple_count);
   }
   const bool has_new_demand =
-      calls_for_ports && static_cast<int32_t>(add_shared(vm->demand_count, 1) -
+      calls_for_ports && static_cast<int32_t>(add_to_word(*context, vm->demand_count, 1) -
                                               load_shared(vm->demand_threshold)) >= 0;
   if ((has_new_demand || load_shared(vm->record_count) > load_shared(vm->record_threshold) ||
        load_shared(vm->live_count) > load_shared(vm->live_threshold)) &&

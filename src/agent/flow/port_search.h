@@ -105,15 +105,54 @@ BLOCKNAT_FLOW_STEP int start_search_stage(Context* context, PortSearch* search, 
   return size != 0 ? 1 : 0;
 }
 
+/// Returns the index in the window of the port that `search` tries at its step `probe`.
+constexpr uint32_t get_probe_index(const Context& context, const PortSearch& search,
+                                   uint32_t probe) {
+  constexpr uint32_t kSequentialProbeCount = 4;
+  constexpr uint32_t kPrimeStride = 40'487;
+  const uint32_t index = probe < kSequentialProbeCount ? search.first_index + probe
+                         : probe < kProbeCount ? (context.random_bits + probe) * 0x9e3779b1U >> 4
+                                               : (context.random_bits >> 4) + probe * kPrimeStride;
+  return index % search.window_size;
+}
+
+constexpr uint32_t get_position(const PortSearch& search, uint32_t index) {
+  return index < search.leading_count ? index
+                                      : search.port_count - 1 - (index - search.leading_count);
+}
+
+inline SearchStage get_first_stage(const Key& key, const VmState& vm) {
+  return prefers_unused_port(key) && tracks_used_ports(vm) ? SearchStage::UnusedPorts
+                                                           : SearchStage::PreferredPorts;
+}
+
+#ifndef __bpf__
+/// Returns the first step of `search` that skips no used port, and sets `public_key` to its tuple.
+/// Returns kMaxProbeCount if there is none.
+[[gnu::always_inline]] inline uint32_t find_first_probe(const Context& context, const VmState& vm,
+                                                        const PortSearch& search, Key& public_key) {
+  const KeyHash destination_hash = compute_destination_hash(context.key, vm.hash_seed);
+  uint32_t probe = 0;
+  for (; probe < kMaxProbeCount; ++probe) {
+    const uint32_t position = get_position(search, get_probe_index(context, search, probe));
+    if (PortRange range; copy_range(find_range(context, vm, position), range)) {
+      public_key = make_public_key(context, destination_hash, range, position);
+      if (!search.skips_used_ports || !is_port_used(vm, public_key)) {
+        break;
+      }
+    }
+  }
+  return probe;
+}
+#endif
+
 /// Tries the port at `index` of the window. Returns 1 if the search has ended: the flow has opened,
 /// or is Contended.
 BLOCKNAT_FLOW_STEP int try_port(Context* context, PortSearch* search, uint32_t index) {
   if (context == nullptr || search == nullptr) {
     return 0;
   }
-  const uint32_t position = index < search->leading_count
-                                ? index
-                                : search->port_count - 1 - (index - search->leading_count);
+  const uint32_t position = get_position(*search, index);
   const int32_t rating = probe_port(context, position, search->skips_used_ports ? 1 : 0);
   search->remaining_probe_count -= rating != kSkipped ? 1 : 0;
   if (rating >= search->sufficient_rating) {
@@ -134,15 +173,13 @@ BLOCKNAT_FLOW_STEP int try_port(Context* context, PortSearch* search, uint32_t i
 /// Returns true if the search has ended in this stage. It falls back to the oldest ended flow that
 /// it has seen, and in the last stage to the oldest idle one.
 inline bool run_search_stage(Context& context, PortSearch& search, bool is_last_stage) {
-  constexpr uint32_t kSequentialProbeCount = 4;
-  constexpr uint32_t kPrimeStride = 40'487;
+  uint32_t probe = 0;
+#ifndef __bpf__
+  probe = search.skips_used_ports ? context.first_probe : 0;
+#endif
 #pragma nounroll
-  for (uint32_t probe = 0; probe < kMaxProbeCount && search.remaining_probe_count != 0; ++probe) {
-    const uint32_t index = probe < kSequentialProbeCount ? search.first_index + probe
-                           : probe < kProbeCount
-                               ? (context.random_bits + probe) * 0x9e3779b1U >> 4
-                               : (context.random_bits >> 4) + probe * kPrimeStride;
-    if (try_port(&context, &search, index % search.window_size) != 0) {
+  for (; probe < kMaxProbeCount && search.remaining_probe_count != 0; ++probe) {
+    if (try_port(&context, &search, get_probe_index(context, search, probe)) != 0) {
       return true;
     }
   }
@@ -166,11 +203,8 @@ inline OpenResult open_flow(Context& context, const VmState& vm,
     return OpenResult::Opened;
   }
   PortSearch search{.result = OpenResult::NeedsPort};
-  const SearchStage first_stage = prefers_unused_port(context.key) && tracks_used_ports(vm)
-                                      ? SearchStage::UnusedPorts
-                                      : SearchStage::PreferredPorts;
 #pragma nounroll
-  for (auto stage = static_cast<uint32_t>(first_stage);
+  for (auto stage = static_cast<uint32_t>(get_first_stage(context.key, vm));
        stage <= static_cast<uint32_t>(SearchStage::AllPorts) &&
        start_search_stage(&context, &search, stage) != 0;
        ++stage) {

@@ -6,6 +6,14 @@
 
 #include <stdint.h>
 
+/// Marks a function that would otherwise force its caller's variables into memory. The BPF build
+/// inlines it anyway, in an order that needs less stack.
+#ifdef __bpf__
+#define BLOCKNAT_FLOW_INLINE
+#else
+#define BLOCKNAT_FLOW_INLINE __attribute__((always_inline))
+#endif
+
 namespace blocknat::flow {
 
 template <unsigned Size>

@@ -5,11 +5,11 @@
 // A reader copies a flow, and commits its change by compare-and-swap of the control word. A writer
 // that adds a key claims a slot, makes the key visible, and then searches for another record with
 // that key, so of two concurrent writers at least one sees the other. Nobody waits for anybody: a
-// writer that is killed leaves only a claimed record, which expires.
+// writer that is killed leaves only a claimed record, which expires. A table's only writer makes
+// the same stores in the same order, and omits the atomic operations and the second search.
 // Freestanding: this header also compiles for the BPF target.
 
-#include "agent/flow/context.h"
-#include "agent/flow/shared_memory.h"
+#include "agent/flow/bucket_search.h"
 #include "agent/flow/used_ports.h"
 
 namespace blocknat::flow {
@@ -70,7 +70,7 @@ inline Flow* find_record(const Context& context, Slot slot) {
 }
 
 /// The copy is consistent if the control word is still the same afterwards.
-inline void copy_flow(const Flow& record, Flow& copy) {
+BLOCKNAT_FLOW_INLINE inline void copy_flow(const Flow& record, Flow& copy) {
   const Control control = load_shared(record.control);
   copy = record;
   copy.control = control;
@@ -78,9 +78,9 @@ inline void copy_flow(const Flow& record, Flow& copy) {
 
 /// Replaces the control word of the record from which `context.flow` was copied. Fails if the
 /// record has changed since.
-inline bool commit_control(Context& context, Flow& record, Control control) {
+BLOCKNAT_FLOW_INLINE inline bool commit_control(Context& context, Flow& record, Control control) {
   control.version = static_cast<uint16_t>(context.flow.control.version + 1);
-  if (!replace_shared(record.control, context.flow.control, control)) {
+  if (!replace_word(context, record.control, context.flow.control, control)) {
     return false;
   }
   context.flow.control = control;
@@ -97,19 +97,12 @@ template <typename Predicate>
   if (bucket == nullptr) {
     return kNoSlot;
   }
-  for (uint32_t step = 0; step < kPrivateEntriesPerBucket; ++step) {
-    const uint32_t entry =
-        load_shared(bucket->private_entries[(hash.get_tag() + step) % kPrivateEntriesPerBucket]);
-    if (entry >> kFlowIndexBits != hash.get_tag()) {
-      continue;
-    }
+  const uint32_t tag = hash.get_tag();
+  return visit_tagged_entries(context, *bucket, tag, tag, [&](uint32_t /*index*/, uint32_t entry) {
     const Slot slot = make_slot(table, get_flow_index(entry));
-    if (const Flow* const record = find_record(context, slot);
-        record != nullptr && is_match(slot, *record)) {
-      return slot;
-    }
-  }
-  return kNoSlot;
+    const Flow* const record = find_record(context, slot);
+    return record != nullptr && is_match(slot, *record) ? slot : kNoSlot;
+  });
 }
 
 constexpr bool is_current_flow(Control control, const VmState& vm) {
@@ -129,33 +122,22 @@ BLOCKNAT_FLOW_STEP Slot search_private_index(Context* context, uint32_t table) {
   });
 }
 
-/// Compares eight tags at a time.
-inline bool has_tag(const Bucket& bucket, uint32_t tag) {
-  constexpr uint64_t kOnes = 0x0101010101010101;
-  const auto* const words = reinterpret_cast<const uint64_t*>(bucket.tags);
-  const uint64_t first = load_shared(words[0]) ^ tag * kOnes;
-  const uint64_t second = load_shared(words[1]) ^ tag * kOnes;
-  return ((((first - kOnes) & ~first) | ((second - kOnes) & ~second)) & kOnes << 7) != 0;
-}
-
 /// Searches one bucket for a record in any state, other than `ignored_slot`, with the public key
 /// that `context.flow` has.
 BLOCKNAT_FLOW_STEP Slot search_bucket(Context* context, Slot first_slot, uint32_t tag,
                                       Slot ignored_slot) {
   const Bucket* const bucket = context != nullptr ? find_bucket(*context, first_slot) : nullptr;
-  if (bucket == nullptr || !has_tag(*bucket, tag)) {
+  if (bucket == nullptr) {
     return kNoSlot;
   }
-  for (uint32_t step = 0; step < kFlowsPerBucket; ++step) {
-    const uint32_t index = (tag + step) % kFlowsPerBucket;
-    if (load_shared(bucket->tags[index]) == tag && first_slot + index != ignored_slot &&
-        load_shared(bucket->flows[index].control).state != FlowState::Free &&
-        bucket->flows[index].get_key(Direction::Inbound) ==
-            context->flow.get_key(Direction::Inbound)) {
-      return first_slot + index;
-    }
-  }
-  return kNoSlot;
+  return visit_tagged_records(*context, *bucket, tag, tag, [&](uint32_t index) {
+    const Flow& record = bucket->flows[index];
+    const bool is_match =
+        first_slot + index != ignored_slot &&
+        load_shared(record.control).state != FlowState::Free &&
+        record.get_key(Direction::Inbound) == context->flow.get_key(Direction::Inbound);
+    return is_match ? first_slot + index : kNoSlot;
+  });
 }
 
 inline Slot get_first_slot(const Context& context, uint32_t table, KeyHash hash, uint32_t choice) {
@@ -226,21 +208,23 @@ BLOCKNAT_FLOW_STEP int update_private_index(Context* context, Slot slot, uint32_
   if (bucket == nullptr) {
     return 0;
   }
-  const uint32_t value = uint32_t{hash.get_tag()} << kFlowIndexBits | get_flow_index(slot);
+  const uint32_t tag = hash.get_tag();
+  const uint32_t value = tag << kFlowIndexBits | get_flow_index(slot);
   const uint32_t old_value = is_added != 0 ? 0 : value;
-  for (uint32_t step = 0; step < kPrivateEntriesPerBucket; ++step) {
-    uint32_t& entry = bucket->private_entries[(hash.get_tag() + step) % kPrivateEntriesPerBucket];
-    if (load_shared(entry) == old_value && replace_shared(entry, old_value, old_value ^ value)) {
-      return 1;
-    }
-  }
-  return 0;
+  const auto replace_entry = [&](uint32_t index, uint32_t entry) BLOCKNAT_FLOW_INLINE {
+    return entry == old_value && replace_word(*context, bucket->private_entries[index], old_value,
+                                              old_value ^ value)
+               ? slot
+               : kNoSlot;
+  };
+  return visit_tagged_entries(*context, *bucket, old_value >> kFlowIndexBits, tag, replace_entry) !=
+         kNoSlot;
 }
 
 inline bool link_private_key(Context& context, Slot slot) {
   return update_private_index(&context, slot, 1) != 0;
 }
-inline void unlink_private_key(Context& context, Slot slot) {
+BLOCKNAT_FLOW_INLINE inline void unlink_private_key(Context& context, Slot slot) {
   update_private_index(&context, slot, 0);
 }
 
@@ -252,28 +236,27 @@ BLOCKNAT_FLOW_STEP Slot claim_in_bucket(Context* context, Slot first_slot, uint3
     return kNoSlot;
   }
   const Control claimed{.time_ms = context->get_time_ms(), .state = FlowState::Claimed};
-  for (uint32_t step = 0; step < kFlowsPerBucket; ++step) {
-    const uint32_t index = (tag + step) % kFlowsPerBucket;
+  return visit_tagged_records(*context, *bucket, 0, tag, [&](uint32_t index) {
     Flow& record = bucket->flows[index];
-    if (load_shared(bucket->tags[index]) == 0 &&
-        replace_shared(record.control, Control{}, claimed)) {
-      context->flow.control = claimed;
-      record.lease_id = context->flow.lease_id;
-      set_public_key(record, context->flow.get_key(Direction::Inbound));
-      store_shared(bucket->tags[index], tag);
-      return first_slot + index;
+    if (!replace_word(*context, record.control, Control{}, claimed)) {
+      return kNoSlot;
     }
-  }
-  return kNoSlot;
+    context->flow.control = claimed;
+    record.lease_id = context->flow.lease_id;
+    set_public_key(record, context->flow.get_key(Direction::Inbound));
+    store_shared(bucket->tags[index], tag);
+    return first_slot + index;
+  });
 }
 
-/// Adjusts the counts of records for `context.flow` in `table`. It is a full barrier.
+/// Adjusts the counts of records for `context.flow` in `table`. With other writers, it is a full
+/// barrier.
 inline void count_record(Context& context, VmState& vm, uint32_t table, int32_t delta) {
-  add_shared(vm.record_count, delta);
+  add_to_word(context, vm.record_count, delta);
   const Key key = context.flow.get_key(Direction::Inbound);
   Bucket* const bucket = find_bucket(context, table, compute_destination_hash(key, vm.hash_seed));
   if (bucket != nullptr && !key.is_dns()) {
-    add_shared(bucket->destinations.tuple_count, delta);
+    add_to_word(context, bucket->destinations.tuple_count, delta);
   }
 }
 
@@ -309,26 +292,28 @@ inline bool publish_record(Context& context, Flow& record, Control control) {
   return commit_control(context, record, control);
 }
 
-inline DestinationGroup* find_destination_group(const Context& context, const VmState& vm) {
+BLOCKNAT_FLOW_INLINE inline DestinationGroup* find_destination_group(const Context& context,
+                                                                     const VmState& vm) {
   Bucket* const bucket = find_bucket(context, context.tables.current_table,
                                      compute_destination_hash(context.key, vm.hash_seed));
   return bucket != nullptr ? &bucket->destinations : nullptr;
 }
 
 /// Adjusts the counts of live flows for one to the destination in `context.key`.
-inline void count_live_flow(const Context& context, VmState& vm, int32_t delta) {
-  add_shared(vm.live_count, delta);
+BLOCKNAT_FLOW_INLINE inline void count_live_flow(const Context& context, VmState& vm,
+                                                 int32_t delta) {
+  add_to_word(context, vm.live_count, delta);
   if (vm.max_destination_count != 0) {
     if (DestinationGroup* const group = find_destination_group(context, vm)) {
-      add_shared(group->live_count, delta);
+      add_to_word(context, group->live_count, delta);
     }
   }
 }
 
 /// Updates the count of live flows, the private index and the flow log after `context.flow` has
 /// left `old_state`. `end_event` is logged if the flow has ended.
-inline void record_transition(Context& context, VmState& vm, FlowState old_state,
-                              FlowEvent end_event) {
+BLOCKNAT_FLOW_INLINE inline void record_transition(Context& context, VmState& vm,
+                                                   FlowState old_state, FlowEvent end_event) {
   const FlowState state = context.flow.control.state;
   if (is_live(state) != is_live(old_state)) {
     count_live_flow(context, vm, is_live(state) ? 1 : -1);

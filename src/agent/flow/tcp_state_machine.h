@@ -4,6 +4,7 @@
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/layout.h"
+#include "agent/flow/shared_memory.h"
 #include "packet/tcp_options.h"
 #include "packet/tcp_tracking.h"
 
@@ -55,7 +56,7 @@ struct TcpConnection {
   uint16_t syn_digest;
 };
 
-constexpr TcpConnection unpack_connection(const Flow& flow) {
+BLOCKNAT_FLOW_INLINE constexpr TcpConnection unpack_connection(const Flow& flow) {
   const uint8_t flags = flow.control.flags;
   return {.vm = {flow.vm_end, flow.vm_acknowledgment, flow.vm_max_window, flow.vm_window_scale,
                  (flags & kVmSentFin) != 0},
@@ -66,7 +67,8 @@ constexpr TcpConnection unpack_connection(const Flow& flow) {
           .syn_digest = flow.syn_digest};
 }
 
-constexpr void pack_connection(const TcpConnection& connection, Flow& flow, Control& control) {
+BLOCKNAT_FLOW_INLINE constexpr void pack_connection(const TcpConnection& connection, Flow& flow,
+                                                    Control& control) {
   flow.vm_end = connection.vm.end;
   flow.vm_acknowledgment = connection.vm.acknowledgment;
   flow.vm_max_window = connection.vm.max_window;
@@ -111,7 +113,8 @@ constexpr uint8_t get_reset_flag(Direction direction) {
 
 /// Returns the connection after the VM's SYN. `window_scale` is its option or kNoWindowScale.
 /// Until the SYN-ACK, `remote.acknowledgment` is the number after the SYN.
-constexpr TcpConnection start_connection(const TcpSegment& syn, uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr TcpConnection start_connection(const TcpSegment& syn,
+                                                              uint8_t window_scale) {
   const bool has_window_scale = window_scale != kNoWindowScale;
   window_scale = has_window_scale ? window_scale : 0;
   return {.vm = {.end = syn.end,
@@ -134,8 +137,9 @@ constexpr bool acknowledges_syn(const TcpConnection& connection, const TcpSegmen
                              connection.vm.end);
 }
 
-constexpr void record_syn_ack(TcpConnection& connection, const TcpSegment& segment,
-                              uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr void record_syn_ack(TcpConnection& connection,
+                                                   const TcpSegment& segment,
+                                                   uint8_t window_scale) {
   if (!(connection.flags & kHasWindowScale) || window_scale == kNoWindowScale) {
     window_scale = 0;
     connection.vm.max_window = scale_down_window(get_scaled_window(connection.vm), 0);
@@ -158,8 +162,8 @@ constexpr TcpVerdict record_reset(TcpConnection& connection, Direction direction
 }
 
 /// Makes the VM's window cover that of a new SYN too, as either connection may be the real one.
-constexpr void widen_vm_window(TcpConnection& connection, const TcpSegment& syn,
-                               uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr void widen_vm_window(TcpConnection& connection,
+                                                    const TcpSegment& syn, uint8_t window_scale) {
   TcpPeerState& vm = connection.vm;
   if (window_scale != kNoWindowScale) {
     connection.flags |= kHasWindowScale;
@@ -170,8 +174,9 @@ constexpr void widen_vm_window(TcpConnection& connection, const TcpSegment& syn,
 }
 
 /// Handles a SYN of a socket that has a flow.
-constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection, const TcpSegment& syn,
-                                         uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict handle_repeated_syn(TcpConnection& connection,
+                                                              const TcpSegment& syn,
+                                                              uint8_t window_scale) {
   const uint16_t digest = compute_syn_digest(syn.sequence);
   const bool is_repeated = digest == connection.syn_digest;
   if (connection.state == FlowState::Closed) {
@@ -204,8 +209,10 @@ constexpr bool may_see_stale_segment(Control control) {
   return control.state == FlowState::Opening && (control.flags & kHasOwnPredecessor) != 0;
 }
 
-constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction direction,
-                                           const TcpSegment& segment, uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict advance_opening_state(TcpConnection& connection,
+                                                                Direction direction,
+                                                                const TcpSegment& segment,
+                                                                uint8_t window_scale) {
   const bool is_reset = segment.flags & kTcpRst;
   if (direction == Direction::Outbound) {
     return is_reset && is_sequence_between(segment.sequence, connection.remote.acknowledgment,
@@ -227,9 +234,10 @@ constexpr TcpVerdict advance_opening_state(TcpConnection& connection, Direction 
   return TcpVerdict::Forward;
 }
 
-constexpr TcpVerdict handle_reset(TcpConnection& connection, Direction direction,
-                                  TcpPeerState& sender, const TcpPeerState& receiver,
-                                  const TcpSegment& reset) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict handle_reset(TcpConnection& connection,
+                                                       Direction direction, TcpPeerState& sender,
+                                                       const TcpPeerState& receiver,
+                                                       const TcpSegment& reset) {
   const bool is_handshake = connection.state == FlowState::SynReceived;
   if (is_handshake && direction == Direction::Inbound && acknowledges_syn(connection, reset)) {
     // The VM may have missed the SYN-ACK, and then accepts any sequence number.
@@ -266,8 +274,9 @@ constexpr TcpVerdict handle_reset(TcpConnection& connection, Direction direction
 
 /// Makes both windows wide enough for a SYN-ACK other than the recorded one, which the VM may
 /// accept.
-constexpr TcpVerdict handle_further_syn_ack(TcpConnection& connection, const TcpSegment& segment,
-                                            uint8_t window_scale) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict handle_further_syn_ack(TcpConnection& connection,
+                                                                 const TcpSegment& segment,
+                                                                 uint8_t window_scale) {
   if (!acknowledges_syn(connection, segment)) {
     return TcpVerdict::OutOfWindow;
   }
@@ -289,7 +298,8 @@ constexpr TcpVerdict handle_further_syn_ack(TcpConnection& connection, const Tcp
 }
 
 /// If one number of the VM's segment matches the flow, the other shows what the flow has missed.
-constexpr void raise_sequence_ends(TcpConnection& connection, const TcpSegment& segment) {
+BLOCKNAT_FLOW_INLINE constexpr void raise_sequence_ends(TcpConnection& connection,
+                                                        const TcpSegment& segment) {
   TcpPeerState& vm = connection.vm;
   TcpPeerState& remote = connection.remote;
   if (is_acknowledgment_in_window(vm, remote, segment.acknowledgment)) {
@@ -305,8 +315,9 @@ constexpr void raise_sequence_ends(TcpConnection& connection, const TcpSegment& 
 
 /// Handles a segment of the VM outside the window. One burst may be late. If the VM retransmits
 /// and no valid segment has passed since, the flow is wrong, and takes the VM's numbers.
-constexpr TcpVerdict handle_mismatch(TcpConnection& connection, const TcpSegment& segment,
-                                     int32_t age_ms) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict handle_mismatch(TcpConnection& connection,
+                                                          const TcpSegment& segment,
+                                                          int32_t age_ms) {
   if (!(connection.flags & kHasMismatch)) {
     connection.flags |= kHasMismatch;
     return TcpVerdict::Forward;
@@ -323,7 +334,7 @@ constexpr TcpVerdict handle_mismatch(TcpConnection& connection, const TcpSegment
   return TcpVerdict::Forward;
 }
 
-constexpr void advance_synchronized_state(TcpConnection& connection) {
+BLOCKNAT_FLOW_INLINE constexpr void advance_synchronized_state(TcpConnection& connection) {
   const TcpPeerState& vm = connection.vm;
   const TcpPeerState& remote = connection.remote;
   if (!vm.has_sent_fin || !remote.has_sent_fin) {
@@ -339,9 +350,11 @@ constexpr void advance_synchronized_state(TcpConnection& connection) {
 /// Handles a valid segment of a closed connection. The reset was corrupt or forged if the segment
 /// shows that the connection continues, which one that crossed it or was overtaken by it does not.
 template <Direction PacketDirection>
-constexpr void revive_reset_connection(TcpConnection& connection, const TcpSegment& segment,
-                                       bool has_new_data, bool acknowledges_new_data,
-                                       int32_t age_ms) {
+BLOCKNAT_FLOW_INLINE constexpr void revive_reset_connection(TcpConnection& connection,
+                                                            const TcpSegment& segment,
+                                                            bool has_new_data,
+                                                            bool acknowledges_new_data,
+                                                            int32_t age_ms) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   const TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
   TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
@@ -380,9 +393,9 @@ constexpr void revive_reset_connection(TcpConnection& connection, const TcpSegme
 
 /// Handles a segment with the ACK flag, other than a reset, after the first SYN-ACK.
 template <Direction PacketDirection>
-constexpr TcpVerdict handle_acknowledgment(TcpConnection& connection, TcpPeerState& sender,
-                                           TcpPeerState& receiver, TcpSegment segment,
-                                           uint8_t window_scale, int32_t age_ms) {
+BLOCKNAT_FLOW_INLINE constexpr TcpVerdict handle_acknowledgment(
+    TcpConnection& connection, TcpPeerState& sender, TcpPeerState& receiver, TcpSegment segment,
+    uint8_t window_scale, int32_t age_ms) {
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   const bool is_closed = connection.state == FlowState::Closed;
   if (connection.state == FlowState::SynReceived) {
@@ -443,6 +456,22 @@ constexpr bool is_sequence_outstanding(const TcpConnection& connection, uint32_t
          ((connection.flags & kHasNewSyn) && compute_syn_digest(sequence) == connection.syn_digest);
 }
 
+/// The common case of advance_tcp_state: a valid acknowledgment, with or without data, in state
+/// Established. Returns false and changes nothing in any other case.
+template <Direction PacketDirection>
+BLOCKNAT_FLOW_INLINE constexpr bool advance_established_state(TcpConnection& connection,
+                                                              const TcpSegment& segment) {
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  if (connection.state != FlowState::Established ||
+      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) != kTcpAck ||
+      !track_tcp_segment(kIsOutbound ? connection.vm : connection.remote,
+                         kIsOutbound ? connection.remote : connection.vm, segment)) {
+    return false;
+  }
+  connection.flags &= static_cast<uint8_t>(~(kHasMismatch | (kIsOutbound ? kHasNewSyn : 0)));
+  return true;
+}
+
 /// Validates and records a segment. `window_scale` matters only with the SYN flag. `age_ms` is the
 /// time since the last recorded segment.
 template <Direction PacketDirection>
@@ -453,10 +482,7 @@ template <Direction PacketDirection>
   constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
   TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
   TcpPeerState& receiver = kIsOutbound ? connection.remote : connection.vm;
-  if (connection.state == FlowState::Established &&
-      (segment.flags & (kTcpSyn | kTcpFin | kTcpRst | kTcpAck)) == kTcpAck &&
-      track_tcp_segment(sender, receiver, segment)) [[likely]] {
-    connection.flags &= static_cast<uint8_t>(~(kHasMismatch | (kIsOutbound ? kHasNewSyn : 0)));
+  if (advance_established_state<PacketDirection>(connection, segment)) [[likely]] {
     return TcpVerdict::Forward;
   }
   if (kIsOutbound && is_initial_syn(segment.flags)) {
@@ -480,8 +506,9 @@ template <Direction PacketDirection>
 
 /// Returns true if a segment outside the window passes all the same, as the endpoints need it to
 /// clear a half-open connection or to correct the flow. Any segment of the VM does.
-constexpr bool passes_out_of_window(const TcpConnection& connection, Direction direction,
-                                    const TcpSegment& segment) {
+BLOCKNAT_FLOW_INLINE constexpr bool passes_out_of_window(const TcpConnection& connection,
+                                                         Direction direction,
+                                                         const TcpSegment& segment) {
   if (direction == Direction::Outbound || (segment.flags & (kTcpAck | kTcpRst)) != kTcpAck) {
     return direction == Direction::Outbound;
   }

@@ -36,13 +36,19 @@ inline uint32_t get_start_time_ms(const Flow& flow) {
 
 /// Changes the words of `record` that differ between `old_words` and `new_words`. Returns false if
 /// one of them no longer had its old value.
-inline bool replace_tracked_words(Flow& record, const TrackedWords& old_words,
-                                  const TrackedWords& new_words) {
+BLOCKNAT_FLOW_INLINE inline bool replace_tracked_words(Flow& record, const TrackedWords& old_words,
+                                                       const TrackedWords& new_words) {
   bool is_complete = true;
 #pragma unroll
   for (uint32_t index = 0; index < sizeof old_words / sizeof(uint32_t); ++index) {
+#ifdef __bpf__
+    // Volatile loads keep the words off the stack.
     const uint32_t old_word = load_shared(old_words.values[index]);
     const uint32_t new_word = load_shared(new_words.values[index]);
+#else
+    const uint32_t old_word = old_words.values[index];
+    const uint32_t new_word = new_words.values[index];
+#endif
     if (old_word != new_word) {
       is_complete &= replace_shared(view_tracked_words(record).values[index], old_word, new_word);
     }

@@ -57,12 +57,26 @@ constexpr TcpShift get_tcp_shift(const Flow& flow) {
   return {flow.sequence_shift, flow.timestamp_shift};
 }
 
+/// Returns `segment` with the sequence numbers that the peer of `flow` sees.
+template <Direction PacketDirection>
+constexpr TcpSegment shift_segment(TcpSegment segment, const Flow& flow) {
+  if constexpr (PacketDirection == Direction::Outbound) {
+    segment.sequence += uint32_t{flow.sequence_shift} << 16;
+    segment.end += uint32_t{flow.sequence_shift} << 16;
+  }
+  return segment;
+}
+
+/// Another CPU may have recorded a later time.
+constexpr Control refresh_control(Control control, uint32_t time_ms) {
+  control.time_ms = control.get_age_ms(time_ms) > 0 ? time_ms : control.time_ms;
+  return control;
+}
+
 /// Records the SYN in `context` as the start of the connection in `context.flow`.
-inline void record_first_syn(Context& context, Control& control) {
+BLOCKNAT_FLOW_INLINE inline void record_first_syn(Context& context, Control& control) {
   Flow& flow = context.flow;
-  TcpSegment syn = context.segment;
-  syn.sequence += uint32_t{flow.sequence_shift} << 16;
-  syn.end += uint32_t{flow.sequence_shift} << 16;
+  const TcpSegment syn = shift_segment<Direction::Outbound>(context.segment, flow);
   pack_connection(start_connection(syn, context.options.window_scale), flow, control);
   flow.vm_timestamp =
       static_cast<uint16_t>((context.options.timestamp >> 16) + flow.timestamp_shift);
@@ -70,7 +84,8 @@ inline void record_first_syn(Context& context, Control& control) {
 
 /// Shifts the SYN in `context` past a connection that ended at `old_end` and `old_timestamp`, so
 /// that a peer in TIME_WAIT accepts it. The distance exceeds the old connection's window.
-inline void choose_tcp_shift(Context& context, uint32_t old_end, uint16_t old_timestamp) {
+BLOCKNAT_FLOW_INLINE inline void choose_tcp_shift(Context& context, uint32_t old_end,
+                                                  uint16_t old_timestamp) {
   const uint32_t distance = 0x100 + (context.random_bits >> 20);
   context.flow.sequence_shift =
       static_cast<uint16_t>((old_end >> 16) + distance - (context.segment.sequence >> 16));
@@ -79,13 +94,10 @@ inline void choose_tcp_shift(Context& context, uint32_t old_end, uint16_t old_ti
 }
 
 template <Direction PacketDirection>
-TcpVerdict track_segment(Context& context, VmState& vm, Control& control) {
+BLOCKNAT_FLOW_INLINE inline TcpVerdict track_segment(Context& context, VmState& vm,
+                                                     Control& control) {
   Flow& flow = context.flow;
-  TcpSegment segment = context.segment;
-  if constexpr (PacketDirection == Direction::Outbound) {
-    segment.sequence += uint32_t{flow.sequence_shift} << 16;
-    segment.end += uint32_t{flow.sequence_shift} << 16;
-  }
+  const TcpSegment segment = shift_segment<PacketDirection>(context.segment, flow);
   TcpConnection connection = unpack_connection(flow);
   const TcpVerdict verdict = advance_tcp_state<PacketDirection>(
       connection, segment, context.options.window_scale, flow.control.get_age_ms(control.time_ms));
@@ -147,7 +159,7 @@ void track_datagram(Context& context, Control& control) {
 }
 
 /// Returns true if the peer of the ended `context.flow` has sent the inbound packet.
-inline bool is_from_former_peer(const Context& context) {
+BLOCKNAT_FLOW_INLINE inline bool is_from_former_peer(const Context& context) {
   const TcpConnection connection = unpack_connection(context.flow);
   return context.key.protocol != IpProtocol::Tcp ||
          (has_heard_peer(connection)
@@ -157,7 +169,8 @@ inline bool is_from_former_peer(const Context& context) {
 
 /// Makes the hold of an ended UDP or ICMP flow start one idle timeout from now, because its peer
 /// may pause for that long (S10).
-inline void restart_datagram_hold(const Context& context, const VmState& vm, Control& control) {
+BLOCKNAT_FLOW_INLINE inline void restart_datagram_hold(const Context& context, const VmState& vm,
+                                                       Control& control) {
   if (const IpProtocol protocol = context.flow.protocol; protocol != IpProtocol::Tcp) {
     const uint32_t start_ms =
         context.get_time_ms() + vm.timeouts.get_idle_timeout_ms(protocol, control.state);
@@ -167,8 +180,8 @@ inline void restart_datagram_hold(const Context& context, const VmState& vm, Con
 
 /// Returns Forward if an inbound packet belongs to `context.flow`, and that passes packets.
 /// Otherwise a packet from its peer restarts the hold, with `control`.
-inline Verdict admit_inbound_packet(Context& context, const VmState& vm, Flow& record,
-                                    Control control) {
+BLOCKNAT_FLOW_INLINE inline Verdict admit_inbound_packet(Context& context, const VmState& vm,
+                                                         Flow& record, Control control) {
   const Flow& flow = context.flow;
   if (control.state == FlowState::Claimed || control.state == FlowState::Free) {
     return Verdict::Contended;
@@ -196,8 +209,9 @@ inline Verdict admit_inbound_packet(Context& context, const VmState& vm, Flow& r
 }
 
 /// Returns the verdict on a segment that changes nothing, if `context.flow` is a consistent copy.
-inline Verdict confirm_unrecorded_verdict(const Context& context, const Flow& record,
-                                          TcpVerdict verdict) {
+BLOCKNAT_FLOW_INLINE inline Verdict confirm_unrecorded_verdict(const Context& context,
+                                                               const Flow& record,
+                                                               TcpVerdict verdict) {
   if (!have_same_bits(load_shared(record.control), context.flow.control)) {
     return Verdict::Contended;
   }
@@ -210,12 +224,18 @@ inline Verdict confirm_unrecorded_verdict(const Context& context, const Flow& re
 /// Writes the words of `context.flow` that differ from `context.old_words` to `record`, and then
 /// `control`. Fails if the record has changed since the copy.
 template <Direction PacketDirection>
-bool commit_flow(Context& context, Flow& record, Control control) {
+BLOCKNAT_FLOW_INLINE inline bool commit_flow(Context& context, Flow& record, Control control) {
   const TrackedWords& old_words = context.old_words;
   Flow& flow = context.flow;
   // Unlike a reset, which its receiver may have discarded, FINs fix the connection's end.
   const bool keeps_words = flow.control.state == FlowState::Closed &&
                            control.state == FlowState::Closed && !was_reset(control.flags);
+  if (!has_other_writers(context)) {
+    if (!keeps_words) {
+      view_tracked_words(record) = view_tracked_words(flow);
+    }
+    return commit_control(context, record, control);
+  }
   if ((keeps_words || replace_tracked_words(record, old_words, view_tracked_words(flow))) &&
       commit_control(context, record, control)) {
     return true;
@@ -228,46 +248,51 @@ bool commit_flow(Context& context, Flow& record, Control control) {
   return false;
 }
 
-/// Applies the packet to `context.flow`, and commits the result to its record.
+/// Applies the packet to `context.flow`, and commits the result to its `record`. A constant
+/// `is_tcp` lets the compiler keep the context in registers.
 template <Direction PacketDirection>
-Verdict update_flow(Context& context) {
-  VmState* const vm = find_vm_state(context);
-  Flow* const record = find_record(context, context.slot);
-  if (vm == nullptr || record == nullptr) {
-    return Verdict::Contended;
-  }
+BLOCKNAT_FLOW_INLINE inline Verdict update_record(Context& context, VmState& vm, Flow& record,
+                                                  bool is_tcp) {
   Flow& flow = context.flow;
   const FlowState old_state = flow.control.state;
-  const uint32_t time_ms = context.get_time_ms();
-  Control control = flow.control;
-  control.time_ms = control.get_age_ms(time_ms) > 0 ? time_ms : control.time_ms;
+  Control control = refresh_control(flow.control, context.get_time_ms());
   Verdict verdict = PacketDirection == Direction::Inbound
-                        ? admit_inbound_packet(context, *vm, *record, control)
+                        ? admit_inbound_packet(context, vm, record, control)
                         : Verdict::Forward;
   if (verdict != Verdict::Forward) {
     return verdict;
   }
   __builtin_memcpy(&context.old_words, &view_tracked_words(flow), sizeof context.old_words);
-  if (flow.protocol != IpProtocol::Tcp) {
+  if (!is_tcp) {
     track_datagram<PacketDirection>(context, control);
   } else {
-    const TcpVerdict tcp_verdict = track_segment<PacketDirection>(context, *vm, control);
+    const TcpVerdict tcp_verdict = track_segment<PacketDirection>(context, vm, control);
     if (tcp_verdict == TcpVerdict::NewConnection) {
       control.state = FlowState::Held;
       verdict = Verdict::NoFlow;
     } else if (tcp_verdict != TcpVerdict::Forward) {
-      return confirm_unrecorded_verdict(context, *record, tcp_verdict);
+      return confirm_unrecorded_verdict(context, record, tcp_verdict);
     }
   }
-  if (!commit_flow<PacketDirection>(context, *record, control)) {
+  if (!commit_flow<PacketDirection>(context, record, control)) {
     return Verdict::Contended;
   }
   context.has_reset_predecessor = verdict == Verdict::NoFlow && was_reset(control.flags);
   if (control.state != old_state) {
     const bool is_reset = verdict == Verdict::NoFlow || (context.segment.flags & kTcpRst) != 0;
-    record_transition(context, *vm, old_state, is_reset ? FlowEvent::Reset : FlowEvent::Closed);
+    record_transition(context, vm, old_state, is_reset ? FlowEvent::Reset : FlowEvent::Closed);
   }
   return verdict;
+}
+
+template <Direction PacketDirection>
+Verdict update_flow(Context& context) {
+  VmState* const vm = find_vm_state(context);
+  Flow* const record = find_record(context, context.slot);
+  return vm == nullptr || record == nullptr
+             ? Verdict::Contended
+             : update_record<PacketDirection>(context, *vm, *record,
+                                              context.flow.protocol == IpProtocol::Tcp);
 }
 
 BLOCKNAT_FLOW_STEP int update_outbound_flow(Context* context) {
@@ -300,6 +325,47 @@ Verdict track_packet(Context& context, const VmState& vm) {
     }
   }
   return Verdict::Contended;
+}
+
+/// Returns true if `flow` passes the packets with `key`, which arrive under `lease_id` if inbound.
+template <Direction PacketDirection>
+BLOCKNAT_FLOW_INLINE inline bool is_flow_of_packet(const Flow& flow, const VmState& vm,
+                                                   const Key& key, uint64_t lease_id) {
+  return flow.get_key(PacketDirection) == key && is_current_flow(flow.control, vm) &&
+         (PacketDirection == Direction::Outbound || flow.lease_id == lease_id);
+}
+
+/// Like track_packet without a search, for a packet that is not the VM's SYN. `record` is the first
+/// with the packet's tag. Returns true for Forward. Otherwise the caller calls track_packet.
+template <Direction PacketDirection>
+BLOCKNAT_FLOW_INLINE inline bool track_known_packet(Context& context, VmState& vm, Flow& record,
+                                                    bool is_tcp) {
+  copy_flow(record, context.flow);
+  context.tables = load_shared(vm.tables);
+  context.slot = kNoSlot;
+  return is_flow_of_packet<PacketDirection>(context.flow, vm, context.key, context.lease_id) &&
+         (PacketDirection == Direction::Inbound || (context.segment.flags & kTcpSyn) == 0) &&
+         update_record<PacketDirection>(context, vm, record, is_tcp) == Verdict::Forward;
+}
+
+/// The common case of that, in place, for a table's only writer. The caller has checked
+/// is_flow_of_packet.
+template <Direction PacketDirection>
+BLOCKNAT_FLOW_INLINE inline bool track_established_segment(Flow& record, const TcpSegment& segment,
+                                                           uint32_t time_ms) {
+  TcpConnection connection = unpack_connection(record);
+  if (!advance_established_state<PacketDirection>(
+          connection, shift_segment<PacketDirection>(segment, record))) {
+    return false;
+  }
+  constexpr bool kIsOutbound = PacketDirection == Direction::Outbound;
+  const TcpPeerState& sender = kIsOutbound ? connection.vm : connection.remote;
+  (kIsOutbound ? record.vm_end : record.remote_end) = sender.end;
+  (kIsOutbound ? record.vm_acknowledgment : record.remote_acknowledgment) = sender.acknowledgment;
+  (kIsOutbound ? record.vm_max_window : record.remote_max_window) = sender.max_window;
+  record.control.time_ms = refresh_control(record.control, time_ms).time_ms;
+  record.control.flags = connection.flags;
+  return true;
 }
 
 // NOLINTEND(misc-definitions-in-headers)

@@ -49,15 +49,22 @@ inline bool is_port_used(const VmState& vm, const Key& public_key) {
 }
 
 /// Call it for a flow that opens.
-inline void mark_port_used(VmState& vm, const Key& public_key) {
+inline void mark_port_used(const Context& context, VmState& vm, const Key& public_key) {
   if (!prefers_unused_port(public_key)) {
     return;
   }
   const uint32_t index = get_used_port_index(public_key);
   const uint64_t bit = uint64_t{1} << index % 64;
-  if ((!tracks_used_ports(vm) ||
-       (__sync_fetch_and_or(&get_used_port_word(vm, index / 64), bit) & bit) != 0) &&
-      !load_shared(vm.may_share_ports)) {
+  uint64_t& word = get_used_port_word(vm, index / 64);
+  uint64_t old_word = bit;
+  const bool is_tracked = tracks_used_ports(vm);
+  if (is_tracked && has_other_writers(context)) {
+    old_word = __sync_fetch_and_or(&word, bit);
+  } else if (is_tracked) {
+    old_word = word;
+    word |= bit;
+  }
+  if ((old_word & bit) != 0 && !load_shared(vm.may_share_ports)) {
     store_shared(vm.may_share_ports, true);
   }
 }
@@ -72,7 +79,13 @@ BLOCKNAT_FLOW_STEP int mark_port_unused(Context* context) {
   if (const Key key = context->flow.get_key(Direction::Inbound);
       prefers_unused_port(key) && is_port_used(*vm, key)) {
     const uint32_t index = get_used_port_index(key);
-    __sync_fetch_and_and(&get_used_port_word(*vm, index / 64), ~(uint64_t{1} << index % 64));
+    uint64_t& word = get_used_port_word(*vm, index / 64);
+    const uint64_t mask = ~(uint64_t{1} << index % 64);
+    if (has_other_writers(*context)) {
+      __sync_fetch_and_and(&word, mask);
+    } else {
+      word &= mask;
+    }
   }
   return 0;
 }

@@ -77,7 +77,8 @@ bool link_private_key_after(const flow::Context& context, flow::Slot old_slot,
 /// Frees the record in `slot`, of which `context.flow` is a copy, unless it no longer has
 /// `control`.
 bool free_moved_record(flow::Context& context, flow::Slot slot, flow::Control control) {
-  if (!flow::replace_shared(flow::find_record(context, slot)->control, control, flow::Control{})) {
+  if (!flow::replace_word(context, flow::find_record(context, slot)->control, control,
+                          flow::Control{})) {
     return false;
   }
   if (flow::is_forwarding(control.state)) {
@@ -92,9 +93,9 @@ bool free_moved_record(flow::Context& context, flow::Slot slot, flow::Control co
 
 FlowTables::FlowTables(HostServices& host, VmIndex vm_index, flow::VmState& state,
                        flow::FlowListener& listener)
-    : host_(host),
+    : view_{.state = &state, .is_shared = host.store.is_shared(), .listener = &listener},
+      host_(host),
       vm_index_(vm_index),
-      view_{.state = &state, .listener = &listener},
       may_have_copies_(is_moving()) {
   for (const std::uint32_t table : {0U, 1U}) {
     if (state.tables.get_bucket_count(table) != 0) {

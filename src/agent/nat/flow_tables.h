@@ -74,9 +74,9 @@ class FlowTables {
   bool move_to_second_bucket(flow::Slot slot);
   void set_tables(flow::TableSet tables);
 
+  flow::TableView view_;
   HostServices& host_;
   VmIndex vm_index_;
-  flow::TableView view_;
   std::uint32_t requested_bucket_count_ = 0;
   std::uint32_t next_moved_bucket_ = 0;
   bool has_unmoved_flow_ = false;

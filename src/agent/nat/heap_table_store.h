@@ -11,6 +11,10 @@ namespace blocknat::nat {
 /// A store that lasts as long as this object, for simulations and tests.
 class HeapTableStore : public TableStore {
  public:
+  HeapTableStore() = default;
+  /// `is_shared` permits other threads to run the flow code on the tables.
+  explicit HeapTableStore(bool is_shared) : is_shared_(is_shared) {}
+
   std::vector<VmIndex> list_vms() override {
     std::vector<VmIndex> indexes;
     for (const auto& [index, vm] : vms_) {
@@ -32,6 +36,7 @@ class HeapTableStore : public TableStore {
   void destroy_table(VmIndex vm_index, std::uint32_t table) override {
     vms_[vm_index].tables.at(table) = std::vector<flow::Bucket>();
   }
+  bool is_shared() const override { return is_shared_; }
 
  private:
   struct VmMemory {
@@ -39,6 +44,7 @@ class HeapTableStore : public TableStore {
     std::array<std::vector<flow::Bucket>, 2> tables;
   };
 
+  bool is_shared_ = false;
   std::map<VmIndex, VmMemory> vms_;
 };
 

@@ -28,6 +28,11 @@ struct Lease {
     }
   };
 
+  Vm* find_owner(std::uint16_t port) const {
+    const auto owner =
+        std::ranges::find_if(owners, [&](const Owner& other) { return other.has_port(port); });
+    return owner != owners.end() ? owner->vm : nullptr;
+  }
   bool is_active() const { return config.state == LeaseState::Active; }
   bool is_in_probation() const { return probation_end_time.has_value(); }
   void restart_probation(const OutageClock& clock) {

@@ -58,7 +58,7 @@ void LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gatew
       may_lack_holds &= other->is_in_probation();
     }
   }
-  Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
+  Lease& lease = *(leases_[config.id].lease = std::make_unique<Lease>());
   lease.config = config;
   lease.stream_reuse_delay = gateway.stream_reuse_delay;
   lease.reuse_delay = gateway.reuse_delay;
@@ -153,6 +153,7 @@ void LeaseTable::remove_owner(Vm& vm) {
 }
 
 void LeaseTable::publish_owners(const Lease& lease) {
+  leases_.at(lease.config.id).only_owner = lease.owners.size() == 1 ? lease.owners[0].vm : nullptr;
   boost::container::small_vector<VmIndex, 8> indexes;
   for (const Lease::Owner& owner : lease.owners) {
     indexes.push_back(owner.vm->get_index());
@@ -165,11 +166,10 @@ void LeaseTable::record_unsolicited_packet(LeaseId lease_id, const flow::Key& ke
   host_.long_holds.renew_hold(key, lease.stream_reuse_delay, host_.current_time);
   host_.request_timeout(host_.long_holds.get_next_deadline());
   if (lease.is_in_probation()) {
-    const auto owner = std::ranges::find_if(
-        lease.owners, [&](const Lease::Owner& other) { return other.has_port(key.local_port); });
-    if (owner == lease.owners.end()) {
+    Vm* const owner = lease.find_owner(key.local_port);
+    if (owner == nullptr) {
       lease.has_unowned_stray = true;
-    } else if (!owner->vm->add_foreign_tuple(lease.config.id, key)) {
+    } else if (!owner->add_foreign_tuple(lease.config.id, key)) {
       lease.restart_probation(host_.outages);
     }
   }

@@ -20,7 +20,16 @@ class LeaseTable {
 
   const Lease* find_lease(LeaseId lease_id) const {
     const auto entry = leases_.find(lease_id);
-    return entry != leases_.end() ? entry->second.get() : nullptr;
+    return entry != leases_.end() ? entry->second.lease.get() : nullptr;
+  }
+  /// Returns the VM that most likely has the flows of `port` under the lease, or null.
+  Vm* find_owner(LeaseId lease_id, std::uint16_t port) const {
+    const auto entry = leases_.find(lease_id);
+    if (entry == leases_.end()) {
+      return nullptr;
+    }
+    return entry->second.only_owner != nullptr ? entry->second.only_owner
+                                               : entry->second.lease->find_owner(port);
   }
   /// Adds or updates a lease. A new one gives ports to those of `vms` that it names.
   void add_lease(const LeaseConfig& config, const GatewayConfig& gateway, std::span<Vm* const> vms);
@@ -58,8 +67,14 @@ class LeaseTable {
   }
 
  private:
+  struct Entry {
+    std::unique_ptr<Lease> lease;
+    /// Null unless the lease has exactly one. It saves an inbound packet a cache miss.
+    Vm* only_owner = nullptr;
+  };
+
   Lease* find_mutable_lease(LeaseId lease_id) { return const_cast<Lease*>(find_lease(lease_id)); }
-  Lease& get_lease(LeaseId lease_id) { return *leases_.at(lease_id); }
+  Lease& get_lease(LeaseId lease_id) { return *leases_.at(lease_id).lease; }
   std::vector<Lease*> list_overlapping_leases(Endpoint first_endpoint,
                                               std::uint32_t port_count) const;
   void update_lease(Lease& lease, const LeaseConfig& config);
@@ -67,7 +82,7 @@ class LeaseTable {
   void publish_owners(const Lease& lease);
 
   HostServices& host_;
-  boost::unordered_flat_map<LeaseId, std::unique_ptr<Lease>> leases_;
+  boost::unordered_flat_map<LeaseId, Entry> leases_;
   /// By address and first port.
   std::multimap<Endpoint, Lease*> leases_by_block_;
   std::vector<LeaseId> unowned_ids_;

@@ -47,7 +47,8 @@ inline IcmpErrorFields count_router_error(HostServices& host, flow::PacketCheck 
 
 /// Describes a TCP, UDP or ICMP echo packet in `context`.
 template <flow::Direction PacketDirection>
-void read_packet(flow::Context& context, const std::uint8_t* packet, const ParsedPacket& parsed) {
+[[gnu::always_inline]] inline void read_packet(flow::Context& context, const std::uint8_t* packet,
+                                               const ParsedPacket& parsed) {
   context.key = make_key(PacketDirection, parsed);
   if (parsed.protocol == IpProtocol::Tcp) {
     const std::uint8_t* const header = packet + parsed.ip_header_length;
@@ -67,7 +68,8 @@ void read_packet(flow::Context& context, const std::uint8_t* packet, const Parse
 }
 
 template <flow::Direction PacketDirection>
-void read_packet(flow::Context& context, const Packet& packet, const ParsedPacket& parsed) {
+[[gnu::always_inline]] inline void read_packet(flow::Context& context, const Packet& packet,
+                                               const ParsedPacket& parsed) {
   context.lease_id = packet.lease_id.get_value();
   read_packet<PacketDirection>(context, packet.data, parsed);
 }
@@ -81,13 +83,14 @@ constexpr Endpoint get_translated_endpoint(flow::Direction direction, const flow
 
 /// Translates a packet of `flow` in place, and clamps its MSS to `tunnel_mtu`.
 template <flow::Direction PacketDirection>
-void rewrite_packet(const flow::Flow& flow, Packet& packet, const ParsedPacket& parsed,
-                    std::uint32_t tunnel_mtu) {
+[[gnu::always_inline]] inline void rewrite_packet(const flow::Flow& flow, Packet& packet,
+                                                  const ParsedPacket& parsed,
+                                                  std::uint32_t tunnel_mtu) {
   constexpr bool kIsOutbound = PacketDirection == flow::Direction::Outbound;
   constexpr EndpointRole kRole = kIsOutbound ? EndpointRole::Source : EndpointRole::Destination;
-  rewrite_endpoint<kRole>(packet.data, parsed, get_translated_endpoint(PacketDirection, flow), 1);
   std::uint8_t* const header = packet.data + parsed.ip_header_length;
   const TcpShift shift = flow::get_tcp_shift(flow);
+  rewrite_endpoint<kRole>(packet.data, parsed, get_translated_endpoint(PacketDirection, flow), 1);
   if (parsed.protocol == IpProtocol::Tcp &&
       (!shift.is_zero() || (view_header<TcpHeader>(header).flags & kTcpSyn))) {
     const std::uint32_t mtu = std::min(tunnel_mtu, kMaxIpv4PacketLength);

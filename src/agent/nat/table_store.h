@@ -36,6 +36,8 @@ class TableStore {
   /// Frees the table if it exists, or cancels its creation. Its number may be reused at once.
   virtual void destroy_table(VmIndex vm_index, std::uint32_t table) = 0;
 
+  /// Returns false if nobody but the Translator uses the memory, which makes it faster.
+  virtual bool is_shared() const { return true; }
   /// Tells kernel programs in which VMs' tables to search for the lease's inbound packets. An empty
   /// list forgets the lease.
   virtual void set_lease_owners(LeaseId /*lease_id*/, std::span<const VmIndex> /*owners*/) {}

@@ -4,92 +4,110 @@
 #include <algorithm>
 #include <array>
 
-#include "agent/nat/packet_rewrite.h"
+#include "agent/nat/flow_prefetch.h"
+#include "agent/nat/short_path.h"
 #include "agent/nat/translator.h"
 
 namespace blocknat::nat {
 namespace {
 
-constexpr std::size_t kGroupSize = 16;
+constexpr flow::Direction kOutbound = flow::Direction::Outbound;
+constexpr flow::Direction kInbound = flow::Direction::Inbound;
+constexpr std::size_t kGroupSize = 32;
 
+/// The stages assign each member before they read it.
 struct Lookup {
+  Lookup() {}  // NOLINT(modernize-use-equals-default): that would initialize the members.
   bool is_parsed() const { return status == ParseStatus::Ok; }
 
-  ParsedPacket parsed;
-  ParseStatus status = ParseStatus::Ok;
-  /// The VM that most likely has the flow.
-  Vm* vm = nullptr;
-  const flow::Bucket* bucket = nullptr;
-  flow::KeyHash hash{};
+  union {
+    ParsedPacket parsed;
+  };
+  ParseStatus status;
+  /// The VM that most likely has the flow, or null.
+  Vm* vm;
+  FlowLookup flow;
+  /// Null unless the packet probably opens a flow.
+  const PortHint* hint;
 };
 
+bool is_syn(const Packet& packet, const ParsedPacket& parsed) {
+  return parsed.kind == PacketKind::Tcp && !parsed.is_fragment &&
+         (view_header<TcpHeader>(packet.data + parsed.ip_header_length).flags & kTcpSyn) != 0;
+}
+
+/// Finds the record of each packet in `lookups`, or prefetches its first port.
 template <flow::Direction PacketDirection>
-void prefetch_bucket(Lookup& lookup) {
-  const FlowTables& tables = lookup.vm->get_tables();
-  const std::span buckets = tables.get_current_buckets();
-  if (buckets.empty()) {
-    return;
+[[gnu::always_inline]] inline void prefetch_flows(const Packet* packet, std::span<Lookup> lookups,
+                                                  NewFlowPrefetcher* prefetchers, auto get_host) {
+  for (const Lookup& lookup : lookups) {
+    if (lookup.vm != nullptr) [[likely]] {
+      prefetch_state(lookup.vm->get_tables().get_view());
+    }
   }
-  lookup.hash =
-      flow::compute_hash(make_key(PacketDirection, lookup.parsed), tables.get_state().hash_seed);
-  lookup.bucket = &buckets[lookup.hash.get_bucket_index(buckets.size())];
-  const std::uint32_t tag = lookup.hash.get_tag();
-  if constexpr (PacketDirection == flow::Direction::Outbound) {
-    __builtin_prefetch(&lookup.bucket->private_entries[tag % flow::kPrivateEntriesPerBucket]);
-  } else {
-    __builtin_prefetch(lookup.bucket->tags);
-    __builtin_prefetch(&lookup.bucket->flows[tag % flow::kFlowsPerBucket]);
-    __builtin_prefetch(&lookup.bucket->flows[(tag + 1) % flow::kFlowsPerBucket]);
+  for (Lookup& lookup : lookups) {
+    if (lookup.vm != nullptr && lookup.is_parsed()) [[likely]] {
+      prefetch_bucket<PacketDirection>(lookup.vm->get_tables().get_view(),
+                                       make_key(PacketDirection, lookup.parsed), lookup.flow);
+    } else {
+      lookup.flow = {};
+    }
   }
-  __builtin_prefetch(tables.get_state().traffic);
+  std::size_t new_flow_count = 0;
+  for (Lookup& lookup : lookups) {
+    const Packet& current = *packet++;
+    lookup.hint = nullptr;
+    if (lookup.flow.bucket == nullptr) [[unlikely]] {
+      continue;
+    }
+    if (PacketDirection == kInbound || !is_syn(current, lookup.parsed)) {
+      prefetch_record<PacketDirection>(lookup.flow);
+    }
+    if (PacketDirection == kOutbound && lookup.flow.record == nullptr) {
+      NewFlowPrefetcher& prefetcher = prefetchers[new_flow_count++];
+      prefetcher.prefetch_destination(lookup.vm->get_tables().get_view(),
+                                      make_key(kOutbound, lookup.parsed), lookup.flow,
+                                      static_cast<std::uint32_t>(get_host(current).random()));
+      lookup.hint = &prefetcher.get_hint();
+    }
+  }
+  for (NewFlowPrefetcher& prefetcher : std::span(prefetchers, new_flow_count)) {
+    prefetcher.prefetch_range();
+  }
+  for (NewFlowPrefetcher& prefetcher : std::span(prefetchers, new_flow_count)) {
+    prefetcher.prefetch_tuple();
+  }
 }
 
-/// Prefetches the flow that the private index most likely names.
-void prefetch_outbound_flow(const Lookup& lookup) {
-  const std::uint32_t tag = lookup.hash.get_tag();
-  const auto load_entry = [&](std::uint32_t index) {
-    return flow::load_shared(
-        lookup.bucket->private_entries[index % flow::kPrivateEntriesPerBucket]);
-  };
-  const std::uint32_t first = load_entry(tag);
-  const std::uint32_t second = load_entry(tag + 1);
-  const std::uint32_t index =
-      flow::get_flow_index(first >> flow::kFlowIndexBits == tag ? first : second);
-  __builtin_prefetch(&lookup.vm->get_tables()
-                          .get_current_buckets()[index / flow::kFlowsPerBucket]
-                          .flows[index % flow::kFlowsPerBucket]);
-}
-
-/// Calls `find_vm`, and later `translate`, with each packet and its Lookup.
-template <flow::Direction PacketDirection, typename Finder, typename Translate>
-void process_batch(std::span<Packet> packets, Finder find_vm, Translate translate) {
-  for (; !packets.empty(); packets = packets.subspan(std::min(packets.size(), kGroupSize))) {
-    std::array<Lookup, kGroupSize> storage;
+/// For each packet, calls `get_host` and `find_vm`, and later `translate` unless the short path has
+/// translated it.
+template <flow::Direction PacketDirection>
+[[gnu::always_inline]] inline void process_batch(std::span<Packet> packets,
+                                                 MonotonicTime current_time, auto get_host,
+                                                 auto find_vm, auto translate) {
+  std::array<Lookup, kGroupSize> storage;
+  std::array<NewFlowPrefetcher, kGroupSize> prefetchers;
+  while (!packets.empty()) {
     const std::span lookups = std::span(storage).first(std::min(packets.size(), kGroupSize));
-    for (std::size_t index = 0; index < lookups.size(); ++index) {
-      packets[index].should_forward = false;
-      packets[index].was_fragmented = false;
-      find_vm(packets[index], lookups[index]);
-      __builtin_prefetch(lookups[index].vm);
+    for (Packet* packet = packets.data(); Lookup & lookup : lookups) {
+      HostServices& host = get_host(*packet);
+      host.advance_time(current_time);
+      packet->should_forward = false;
+      packet->was_fragmented = false;
+      lookup.status = host.parse_packet(*packet, lookup.parsed);
+      lookup.vm = find_vm(*packet++, lookup);
+      __builtin_prefetch(lookup.vm);
     }
-    for (const Lookup& lookup : lookups) {
-      if (lookup.vm != nullptr) {
-        __builtin_prefetch(&lookup.vm->get_tables().get_state());
+    prefetch_flows<PacketDirection>(packets.data(), lookups, prefetchers.data(), get_host);
+    for (Packet* packet = packets.data(); const Lookup& lookup : lookups) {
+      if (lookup.flow.record == nullptr ||
+          !try_short_path<PacketDirection>(get_host(*packet), *lookup.vm, *lookup.flow.record,
+                                           *packet, lookup.parsed)) {
+        translate(*packet, lookup);
       }
+      ++packet;
     }
-    for (Lookup& lookup : lookups) {
-      if (lookup.vm != nullptr && lookup.is_parsed()) {
-        prefetch_bucket<PacketDirection>(lookup);
-      }
-    }
-    for (const Lookup& lookup : lookups) {
-      if (PacketDirection == flow::Direction::Outbound && lookup.bucket != nullptr) {
-        prefetch_outbound_flow(lookup);
-      }
-    }
-    for (std::size_t index = 0; index < lookups.size(); ++index) {
-      translate(packets[index], lookups[index]);
-    }
+    packets = packets.subspan(lookups.size());
   }
 }
 
@@ -131,7 +149,7 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
   }
   host.count_drop(DropReason::Unsolicited);
   if (is_datagram(parsed)) {
-    leases.record_unsolicited_packet(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
+    leases.record_unsolicited_packet(packet.lease_id, make_key(kInbound, parsed));
   }
 }
 
@@ -156,20 +174,18 @@ void translate_fragment(HostServices& host, LeaseTable& leases, const Packet& fr
 std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
                                std::size_t max_new_flow_count) {
   std::size_t new_flow_count = 0;
-  process_batch<flow::Direction::Outbound>(
-      packets,
-      [&](Packet& packet, Lookup& lookup) {
-        HostServices& host = packet.translator->host_;
-        host.advance_time(current_time);
-        lookup.vm = packet.translator->vms_.find_vm(packet.vm_index);
-        lookup.status = host.parse_packet(packet, lookup.parsed);
+  process_batch<kOutbound>(
+      packets, current_time,
+      [](const Packet& packet) -> HostServices& { return packet.translator->host_; },
+      [](const Packet& packet, const Lookup& /*lookup*/) {
+        return packet.translator->vms_.find_vm(packet.vm_index);
       },
       [&](Packet& packet, const Lookup& lookup) {
         if (lookup.vm == nullptr || !lookup.vm->has_guest()) [[unlikely]] {
           packet.translator->host_.counters.drops[DropReason::UnknownVm] += lookup.is_parsed();
         } else if (lookup.is_parsed()) {
-          new_flow_count += lookup.vm->translate_outbound(packet, lookup.parsed,
-                                                          new_flow_count >= max_new_flow_count);
+          new_flow_count += lookup.vm->translate_outbound(
+              packet, lookup.parsed, new_flow_count >= max_new_flow_count, lookup.hint);
         } else {
           lookup.vm->record_parse_failure(lookup.status);
           if (lookup.status == ParseStatus::UnsupportedProtocol) {
@@ -181,14 +197,13 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
 }
 
 void translate_inbound(std::span<Packet> packets, MonotonicTime current_time) {
-  process_batch<flow::Direction::Inbound>(
-      packets,
-      [&](Packet& packet, Lookup& lookup) {
-        HostServices& host = packet.translator->host_;
-        host.advance_time(current_time);
-        lookup.status = host.parse_packet(packet, lookup.parsed);
-        const Lease* const lease = packet.translator->leases_.find_lease(packet.lease_id);
-        lookup.vm = lease != nullptr && !lease->owners.empty() ? lease->owners[0].vm : nullptr;
+  process_batch<kInbound>(
+      packets, current_time,
+      [](const Packet& packet) -> HostServices& { return packet.translator->host_; },
+      [](const Packet& packet, const Lookup& lookup) {
+        return lookup.is_parsed() ? packet.translator->leases_.find_owner(
+                                        packet.lease_id, lookup.parsed.destination.port)
+                                  : nullptr;
       },
       [&](Packet& packet, const Lookup& lookup) {
         Translator& translator = *packet.translator;
@@ -211,16 +226,15 @@ void Translator::record_discarded_packet(const Packet& packet, MonotonicTime cur
   const bool has_record = std::ranges::any_of(lease->owners, [&](const Lease::Owner& owner) {
     const FlowTables& tables = owner.vm->get_tables();
     flow::Context context = tables.make_context();
-    read_packet<flow::Direction::Inbound>(context, packet, parsed);
-    const flow::Verdict verdict =
-        flow::track_packet<flow::Direction::Inbound>(context, tables.get_state());
+    read_packet<kInbound>(context, packet, parsed);
+    const flow::Verdict verdict = flow::track_packet<kInbound>(context, tables.get_state());
     if (verdict == flow::Verdict::Held) {
       owner.vm->record_held_packet(context);
     }
     return verdict != flow::Verdict::NoFlow && verdict != flow::Verdict::LeaseMismatch;
   });
   if (!has_record) {
-    leases_.record_unsolicited_packet(packet.lease_id, make_key(flow::Direction::Inbound, parsed));
+    leases_.record_unsolicited_packet(packet.lease_id, make_key(kInbound, parsed));
   }
 }
 

@@ -36,13 +36,13 @@ std::uint8_t copy_elements(const std::vector<Element>& source, Element (&destina
 }  // namespace
 
 Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& state)
-    : host_(host),
+    : index_(index),
+      is_inherited_(state.vm_id != 0),
       tables_(host, index, state, *this),
+      host_(host),
       config_{.id = VmId(state.vm_id),
               .gateway_id = GatewayId(state.gateway_id),
               .address = Ipv4Address(state.address)},
-      index_(index),
-      is_inherited_(state.vm_id != 0),
       leases_(leases),
       ports_(tables_),
       sweep_(host, tables_, ports_),
@@ -76,6 +76,7 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
     verified_flows_.end_all_flows(FlowEvent::VmRemoved);
   }
   config_ = config;
+  port_handle_ = config.port_handle;
   if (state.vm_id == 0 && config.has_declared_guest) {
     // The guest then owns its long holds after a reboot of the host too.
     state.guest_generation = UINT32_MAX;

@@ -21,9 +21,11 @@
 
 namespace blocknat::nat {
 
+struct PortHint;
+
 /// One VM's share of a Translator: its tables, its ports and its waiting packets. It outlasts its
 /// guest until the holds have ended.
-class Vm final : public flow::FlowListener {
+class alignas(64) Vm final : public flow::FlowListener {
  public:
   /// Adopts `state` if that has a `vm_id`.
   Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& state);
@@ -70,9 +72,38 @@ class Vm final : public flow::FlowListener {
 
   // Packets (vm_outbound.cpp, vm_pending.cpp and vm_inbound.cpp).
   /// Returns true if the packet opened a flow.
-  bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
+  bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+                          const PortHint* hint = nullptr);
   /// Sends the waiting packets that can open a flow now, and refuses the others.
   void flush_pending_packets();
+  /// Marks and counts a tracked `packet` as forwarded under `lease_id`, unless it exceeds a
+  /// bandwidth limit. `host` is the VM's: the parameter saves loading a second cache line.
+  template <flow::Direction PacketDirection>
+  [[gnu::always_inline]] bool admit_packet(HostServices& host, std::uint64_t lease_id,
+                                           Packet& packet) const {
+    const std::uint32_t length = packet.length;
+    if (exceeds_bandwidth(tables_.get_view(), PacketDirection, host.get_time_ns(), length))
+        [[unlikely]] {
+      packet.has_exceeded_bandwidth = PacketDirection == flow::Direction::Inbound;
+      return false;
+    }
+    const flow::Context context{.view = &tables_.get_view()};
+    flow::TrafficCounters& counters = get_state().traffic[0];
+    flow::add_to_word(context, counters.packets[static_cast<int>(PacketDirection)], 1);
+    flow::add_to_word(context, counters.bytes[static_cast<int>(PacketDirection)], length);
+    packet.should_forward = true;
+    if constexpr (PacketDirection == flow::Direction::Outbound) {
+      packet.lease_id = LeaseId(lease_id);
+      ++host.counters.outbound_packets;
+      host.counters.outbound_bytes += length;
+    } else {
+      packet.vm_index = index_;
+      packet.port_handle = port_handle_;
+      ++host.counters.inbound_packets;
+      host.counters.inbound_bytes += length;
+    }
+    return true;
+  }
   void record_parse_failure(ParseStatus status);
   void reject_protocol(const Packet& packet, const ParsedPacket& parsed);
   /// Returns false if the VM has no record of the packet's tuple under its lease.
@@ -89,6 +120,7 @@ class Vm final : public flow::FlowListener {
   VmId get_id() const { return config_.id; }
   GatewayId get_gateway_id() const { return config_.gateway_id; }
   VmIndex get_index() const { return index_; }
+  std::uint64_t get_port_handle() const { return port_handle_; }
   /// False for an inherited VM until it is declared again.
   bool has_guest() const { return has_guest_; }
   bool has_declared_guest() const { return has_guest_ && config_.has_declared_guest; }
@@ -139,7 +171,8 @@ class Vm final : public flow::FlowListener {
   void resize_table();
   void schedule_work();
 
-  Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded);
+  Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+                           const PortHint* hint = nullptr);
   /// Returns false if the packet needs a flow of its own, like one that has passed every check.
   bool handle_special_packet(Packet& packet, const ParsedPacket& parsed, flow::PacketCheck check);
   flow::OpenResult open_flow(flow::Context& context, const Packet& packet,
@@ -168,12 +201,14 @@ class Vm final : public flow::FlowListener {
   bool acquire_remote_error_token();
   FlowInfo describe_flow(const flow::Flow& flow) const;
 
-  HostServices& host_;
-  FlowTables tables_;
-  VmConfig config_;
+  // A packet of a known flow needs only the first cache line, which ends inside the TableView.
+  std::uint64_t port_handle_ = 0;
   VmIndex index_;
   bool is_inherited_;
   bool has_guest_ = false;
+  FlowTables tables_;
+  HostServices& host_;
+  VmConfig config_;
   LeaseTable& leases_;
   PortPool ports_;
   Sweep sweep_;

@@ -173,16 +173,9 @@ void Vm::finish_inbound(Packet& packet) {
     host_.count_drop(DropReason::UnknownVm);
     return;
   }
-  if (exceeds_bandwidth(tables_.get_view(), kInbound, host_.get_time_ns(), packet.length))
-      [[unlikely]] {
-    packet.has_exceeded_bandwidth = true;
+  if (!admit_packet<kInbound>(host_, packet.lease_id.get_value(), packet)) [[unlikely]] {
     return;
   }
-  packet.vm_index = index_;
-  packet.port_handle = config_.port_handle;
-  ++host_.counters.inbound_packets;
-  host_.counters.inbound_bytes += packet.length;
-  flow::count_traffic(get_state(), kInbound, 0, 1, packet.length);
   packet.should_forward = packet.length <= host_.options.vm_mtu ||
                           view_header<Ipv4Header>(packet.data).has_dont_fragment();
   if (!packet.should_forward) {

@@ -1,6 +1,7 @@
 // The methods of Vm that translate or answer the guest's packets.
 
 #include "agent/nat/error_replies.h"
+#include "agent/nat/flow_prefetch.h"
 #include "agent/nat/packet_rewrite.h"
 #include "agent/nat/request_digest.h"
 #include "packet/checksum.h"
@@ -33,21 +34,23 @@ struct Vm::OutboundFlows {
   bool is_overloaded;
 };
 
-bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
+bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+                            const PortHint* hint) {
   // process_outbound drops the other fragments.
   if (parsed.is_fragment && flow::owns_address(get_state(), parsed.source.address.get_value()))
       [[unlikely]] {
     translate_outbound_fragment(packet);
     return false;
   }
-  const Outcome outcome = process_outbound(packet, parsed, is_overloaded);
+  const Outcome outcome = process_outbound(packet, parsed, is_overloaded, hint);
   if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) [[unlikely]] {
     queue_packet(packet, parsed, outcome == Outcome::NeedsSpace);
   }
   return outcome == Outcome::Opened;
 }
 
-Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded) {
+Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+                                 const PortHint* hint) {
   flow::Context context = tables_.make_context();
   context.key = make_key(kOutbound, parsed);
   const flow::PacketCheck check = flow::check_outbound_packet(
@@ -58,7 +61,9 @@ Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, boo
     }
   }
   read_packet<kOutbound>(context, packet, parsed);
-  context.random_bits = static_cast<std::uint32_t>(host_.random());
+  context.random_bits =
+      hint != nullptr ? hint->random_bits : static_cast<std::uint32_t>(host_.random());
+  context.first_probe = hint != nullptr ? hint->first_probe : 0;
   flow::FlowDecision decision = flow::FlowDecision::Contended;
   for (int attempt = 0; attempt < kMaxOpenAttempts && decision == flow::FlowDecision::Contended;
        ++attempt) {
@@ -204,15 +209,9 @@ void Vm::translate_outbound_fragment(const Packet& fragment) {
 }
 
 void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
-  if (exceeds_bandwidth(tables_.get_view(), kOutbound, context.time_ns, packet.length))
-      [[unlikely]] {
+  if (!admit_packet<kOutbound>(host_, context.flow.lease_id, packet)) [[unlikely]] {
     return;
   }
-  packet.should_forward = true;
-  packet.lease_id = LeaseId(context.flow.lease_id);
-  ++host_.counters.outbound_packets;
-  host_.counters.outbound_bytes += packet.length;
-  flow::count_traffic(get_state(), kOutbound, 0, 1, packet.length);
   const flow::IdentificationPlan plan =
       flow::plan_identification(LinearPacket(packet), get_state(), /*can_split_segments=*/true);
   if (plan == flow::IdentificationPlan::Keep) [[likely]] {

@@ -19,6 +19,7 @@ class KernelTableStore final : public RegionTableStore {
   }
   void set_lease_owners(LeaseId lease_id, std::span<const nat::VmIndex> owners) override;
   void finish_recovery() override;
+  bool is_shared() const override { return true; }
 
   /// Repeats the updates that have failed, and returns the number that fail again. Meanwhile the
   /// programs leave the replies of those leases to the daemon.

@@ -25,6 +25,7 @@ class RegionTableStore : public nat::TableStore {
   void destroy_table(nat::VmIndex vm_index, std::uint32_t table) override;
   /// Frees the tables that nobody has asked for.
   void finish_recovery() override;
+  bool is_shared() const override { return false; }
 
  protected:
   /// Makes the region the table with `key` for kernel programs, or removes that if it is null. It

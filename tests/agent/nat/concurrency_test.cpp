@@ -20,6 +20,8 @@ class SharedStore : public HeapTableStore, public flow::FlowListener {
  public:
   static constexpr std::uint32_t kCapacity = 8192;
 
+  SharedStore() : HeapTableStore(/*is_shared=*/true) {}
+
   /// Tables have one capacity, so that a stale index stays in bounds.
   Result<flow::Bucket*> create_table(VmIndex /*vm_index*/, std::uint32_t table,
                                      std::uint32_t bucket_count) override {
@@ -185,11 +187,13 @@ TEST_F(TranslatorTest, ConcurrentProgramsLoseNoUpdateAndShareNoTuple) {
 
 class PreemptedOpeningTest : public TranslatorTest {
  protected:
-  PreemptedOpeningTest() { grant_blocks(1); }
+  PreemptedOpeningTest() : TranslatorTest(/*is_shared=*/true) { grant_blocks(1); }
 
   /// Returns the context of a program whose lookup of a datagram from kClient has found no flow.
   flow::Context miss_lookup() {
-    view = {store->find_state(vm), {store->find_table(vm, 0), store->find_table(vm, 1)}, &listener};
+    view = {.state = store->find_state(vm),
+            .tables = {store->find_table(vm, 0), store->find_table(vm, 1)},
+            .listener = &listener};
     flow::Context context{
         .view = &view,
         .time_ns = static_cast<std::uint64_t>(current_time.time_since_epoch().count()),

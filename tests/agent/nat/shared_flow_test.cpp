@@ -13,7 +13,7 @@ using flow::Direction;
 
 class SharedFlowTest : public TranslatorTest {
  protected:
-  SharedFlowTest() {
+  SharedFlowTest() : TranslatorTest(/*is_shared=*/true) {
     grant_blocks(1);
     connection = open_connection({vm});
     view = {store->find_state(vm), {store->find_table(vm, 0), store->find_table(vm, 1)}};

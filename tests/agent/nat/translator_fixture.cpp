@@ -13,7 +13,7 @@ std::uint32_t get_sequence_length(std::uint8_t flags, std::size_t payload_length
 
 void TranslatorTest::reset_translator() {
   translator.reset();
-  store = std::make_shared<HeapTableStore>();
+  store = std::make_shared<HeapTableStore>(is_store_shared);
   translator = std::make_unique<Translator>(options, *store, sink, current_time);
   translator->set_gateway(gateway, current_time);
   leases_by_first_endpoint.clear();

@@ -68,7 +68,9 @@ struct Connection {
 /// A translator with one gateway and one VM, and no lease.
 class TranslatorTest : public testing::Test {
  protected:
-  TranslatorTest() { reset_translator(); }
+  explicit TranslatorTest(bool is_shared = false) : is_store_shared(is_shared) {
+    reset_translator();
+  }
 
   /// Starts again from the current `options` and `gateway`.
   void reset_translator();
@@ -114,6 +116,7 @@ class TranslatorTest : public testing::Test {
   Connection open_connection(Connection connection);
   void close_connection(Connection& connection);
 
+  bool is_store_shared;
   TranslatorOptions options;
   GatewayConfig gateway{.id = kGatewayId};
   MonotonicTime current_time{1000s};

@@ -1,0 +1,162 @@
+#pragma once
+
+// Loads the cache lines of a packet's flow ahead of the flow code. Each stage needs the lines of
+// the one before, so a caller runs it for a group of packets in turn, and their cache misses
+// overlap. The stages change nothing, and their result is only a hint.
+
+#include <cstdint>
+
+#include "agent/flow/port_search.h"
+
+namespace blocknat::nat {
+
+/// The stages assign each member before they read it.
+struct FlowLookup {
+  flow::KeyHash hash;
+  flow::Bucket* table;
+  std::uint32_t bucket_count;
+  /// Null if the VM has no table, or two.
+  flow::Bucket* bucket;
+  /// The first record with the packet's tag that a search would reach, or null.
+  flow::Flow* record;
+};
+
+/// Stage 1.
+[[gnu::always_inline]] inline void prefetch_state(const flow::TableView& view) {
+  __builtin_prefetch(view.state);
+  __builtin_prefetch(view.state->traffic);
+}
+
+/// Stage 2.
+template <flow::Direction PacketDirection>
+[[gnu::always_inline]] inline void prefetch_bucket(const flow::TableView& view,
+                                                   const flow::Key& key, FlowLookup& lookup) {
+  const flow::TableSet tables = flow::load_shared(view.state->tables);
+  lookup.record = nullptr;
+  if (tables.bucket_count == 0 || tables.previous_bucket_count != 0) [[unlikely]] {
+    lookup.bucket = nullptr;
+    return;
+  }
+  const flow::KeyHash hash = flow::compute_hash(key, view.state->hash_seed);
+  lookup.table = view.tables[tables.current_table];
+  lookup.bucket_count = tables.bucket_count;
+  flow::Bucket& bucket = lookup.table[hash.get_bucket_index(tables.bucket_count)];
+  lookup.hash = hash;
+  lookup.bucket = &bucket;
+  if constexpr (PacketDirection == flow::Direction::Outbound) {
+    __builtin_prefetch(&bucket.private_entries[hash.get_tag() % flow::kPrivateEntriesPerBucket]);
+  } else {
+    __builtin_prefetch(bucket.tags);
+  }
+}
+
+/// Stage 3. `lookup.bucket` is not null.
+template <flow::Direction PacketDirection>
+[[gnu::always_inline]] inline void prefetch_record(FlowLookup& lookup) {
+  const std::uint32_t tag = lookup.hash.get_tag();
+  flow::Bucket* bucket = lookup.bucket;
+  std::uint32_t index = 0;
+  if constexpr (PacketDirection == flow::Direction::Outbound) {
+    const std::uint32_t start = tag % flow::kPrivateEntriesPerBucket;
+    const std::uint32_t offset = start % flow::kPrivateEntriesPerLine;
+    std::uint32_t steps =
+        flow::match_entry_line(bucket->private_entries + start - offset, tag) >> offset;
+    if (steps == 0) [[unlikely]] {
+      steps = flow::match_entry_steps(*bucket, tag, start);
+      if (steps == 0) {
+        return;
+      }
+    }
+    index = flow::get_flow_index(flow::load_shared(
+        bucket->private_entries[(start + __builtin_ctz(steps)) % flow::kPrivateEntriesPerBucket]));
+    bucket = lookup.table + index / flow::kFlowsPerBucket;
+  } else {
+    std::uint32_t steps = flow::match_record_steps(*bucket, tag, tag);
+    if (steps == 0) [[unlikely]] {
+      bucket = lookup.table + lookup.hash.get_bucket_index(lookup.bucket_count, 1);
+      steps = flow::match_record_steps(*bucket, tag, tag);
+      if (steps == 0) {
+        return;
+      }
+    }
+    index = tag + __builtin_ctz(steps);
+  }
+  lookup.record = &bucket->flows[index % flow::kFlowsPerBucket];
+  __builtin_prefetch(lookup.record);
+}
+
+/// The inputs of flow::open_flow for which the first port has been prefetched.
+struct PortHint {
+  std::uint32_t random_bits;
+  std::uint32_t first_probe;
+};
+
+/// The three stages of an outbound packet that probably opens a flow. They follow stage 2, in place
+/// of stage 3. `lookup.bucket` is not null.
+class NewFlowPrefetcher {
+ public:
+  void prefetch_destination(const flow::TableView& view, const flow::Key& key,
+                            const FlowLookup& lookup, std::uint32_t random_bits) {
+    view_ = &view;
+    key_ = key;
+    hint_ = {random_bits, 0};
+    const flow::VmState& state = *view.state;
+    __builtin_prefetch(lookup.bucket->private_entries);
+    __builtin_prefetch(lookup.bucket->private_entries + flow::kPrivateEntriesPerLine);
+    __builtin_prefetch(
+        lookup.table +
+        flow::compute_destination_hash(key, state.hash_seed).get_bucket_index(lookup.bucket_count));
+    __builtin_prefetch(&state.connection_interval_ns);
+    __builtin_prefetch(&state.live_count);
+    for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
+      __builtin_prefetch(&state.traffic[lane]);
+    }
+  }
+
+  void prefetch_range() {
+    flow::Context context = make_context();
+    const flow::VmState& state = *view_->state;
+    const auto stage = static_cast<std::uint32_t>(flow::get_first_stage(key_, state));
+    search_.window_size = 0;
+    if (flow::start_search_stage(&context, &search_, stage) != 0) {
+      __builtin_prefetch(flow::find_range(
+          context, state, flow::get_position(search_, flow::get_probe_index(context, search_, 0))));
+    }
+  }
+
+  void prefetch_tuple() {
+    const flow::Context context = make_context();
+    flow::Key public_key{};
+    if (search_.window_size == 0) {
+      return;
+    }
+    hint_.first_probe = flow::find_first_probe(context, *view_->state, search_, public_key);
+    if (hint_.first_probe == flow::kMaxProbeCount) {
+      return;
+    }
+    const flow::KeyHash hash = flow::compute_hash(public_key, view_->state->hash_seed);
+    const std::uint32_t table = context.tables.current_table;
+    const flow::Bucket& bucket = *flow::find_bucket(context, table, hash);
+    __builtin_prefetch(bucket.tags);
+    __builtin_prefetch(flow::find_bucket(context, table, hash, 1));
+    __builtin_prefetch(&bucket.flows[hash.get_tag() % flow::kFlowsPerBucket]);
+    __builtin_prefetch(&bucket.flows[(hash.get_tag() + 1) % flow::kFlowsPerBucket]);
+  }
+
+  const PortHint& get_hint() const { return hint_; }
+
+ private:
+  [[gnu::always_inline]] flow::Context make_context() const {
+    return {.view = view_,
+            .key = key_,
+            .random_bits = hint_.random_bits,
+            .tables = flow::load_shared(view_->state->tables)};
+  }
+
+  const flow::TableView* view_;
+  flow::Key key_;
+  PortHint hint_;
+  flow::PortSearch search_;
+};
+
+}  // namespace blocknat::nat
