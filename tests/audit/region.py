@@ -25,12 +25,14 @@ class PacketPath(typing.NamedTuple):
     border_fast_path: str
     logged_gateways: tuple
     has_direct_egress: bool = False
+    has_xdp_borders: bool = False
 
 
 PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),
                 "off": PacketPath("off", "off", tuple(ADDRESSES)),
                 "logged": PacketPath("on", "on", tuple(ADDRESSES)),
                 "direct": PacketPath("on", "on", ("wiki",), has_direct_egress=True),
+                "xdp": PacketPath("on", "on", ("wiki",), has_xdp_borders=True),
                 "agents": PacketPath("on", "off", ("wiki",)),
                 "borders": PacketPath("off", "on", ("wiki",))}
 

@@ -4,6 +4,7 @@ import concurrent.futures
 import datetime
 import json
 import random
+import re
 import shutil
 import tempfile
 import time
@@ -63,6 +64,24 @@ class AuditRun:
                 (HOSTS, "blocknat_fast_path_opened_flows_total", path.agent_fast_path == "on")]:
             wait_until(lambda: any(self.cluster.get_metric(node, metric) for node in nodes) == is_expected,
                        description=f"{metric} of {nodes} on {path}")
+        if path.has_xdp_borders:
+            wait_until(lambda: all(self.count_xdp_redirects(border, device) for border in BORDERS
+                                   for device in ("eth0", "uplink")), description="XDP frames in both directions")
+
+    def count_xdp_redirects(self, border, device):
+        statistics = self.cluster.run_in(border, "ethtool", "--statistics", device).stdout
+        return sum(map(int, re.findall(r"xdp_redirect: (\d+)", statistics)))
+
+    def prepare_xdp_peers(self):
+        """As on a wire, frames get complete checksums. GRO lets the far end of a veth receive XDP frames."""
+        for namespace in ("underlay", "router"):
+            links = json.loads(self.cluster.run_in(namespace, "ip", "-json", "link", "show", "type", "veth").stdout)
+            for link in links:
+                self.cluster.run_in(namespace, "ethtool", "--offload", link["ifname"], "tx", "off", "gro", "on")
+        for border in BORDERS:  # A border reads a device's XDP features when it attaches.
+            self.injector.run_dev("power-off", border)
+            self.injector.run_dev("start", border)
+            self.injector.wait_until_ready([border])
 
     def record_lookups(self, bindings):
         for binding in self.random.sample(bindings, LOOKUP_COUNT):
@@ -88,6 +107,8 @@ class AuditRun:
             self.event_log.append("uplink", node=border, interface_index=indexes[border.replace("-", "")])
 
     def run_schedule(self, schedule):
+        if self.packet_path.has_xdp_borders:
+            self.prepare_xdp_peers()
         self.record_uplinks()
         self.start_idle_vms()
         self.injector.run_dev("save-disk", *CONTROLLERS, *BORDERS, *HOSTS)
@@ -127,7 +148,8 @@ def record_run(schedule, packet_path, seed, output_directory):
         try:
             options_path = write_agent_options(output_directory, {"fast-path": packet_path.agent_fast_path})
             cluster.start("--hosts", len(HOSTS) + 1, "-f", manifest_path, f"--agent-argument=--config={options_path}",
-                          f"--border-argument=--fast-path={packet_path.border_fast_path}")
+                          f"--border-argument=--fast-path={packet_path.border_fast_path}",
+                          *["--border-argument=--xdp=on"] * packet_path.has_xdp_borders)
             return AuditRun(cluster, output_directory, seed, packet_path).run_schedule(schedule)
         finally:
             cluster.stop()

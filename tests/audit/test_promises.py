@@ -1,5 +1,7 @@
 """Runs each fixed schedule on each packet path, and checks the record against every promise."""
 
+import itertools
+
 import pytest
 
 from audit.marks import extended
@@ -25,9 +27,9 @@ def get_streamed_protocols_in_reused_blocks(record, kill):
             and binding.first_departure > kill.start + QUARANTINE and get_key(binding) in streamed_keys}
 
 
-@pytest.mark.parametrize("fast_path", ["on", "off"])
-@pytest.mark.parametrize("schedule_name", [
-    *SCHEDULES, *(pytest.param(name, marks=extended) for name in EXTENDED_SCHEDULES)])
+@pytest.mark.parametrize("schedule_name, fast_path", [
+    *itertools.product(SCHEDULES, ["on", "off"]), ("borders", "xdp"),
+    *(pytest.param(*case, marks=extended) for case in itertools.product(EXTENDED_SCHEDULES, ["on", "off"]))])
 def test_promises_hold_under_faults(schedule_name, fast_path, tmp_path):
     if not can_create_namespaces():
         pytest.skip("creating network namespaces requires root")
