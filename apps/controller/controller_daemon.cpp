@@ -70,8 +70,10 @@ Status ControllerDaemon::start_core(EventLoop& loop, const std::string& name,
                                          [this] { return core_->get_recovery_reports(); },
                                          controller::verify_hash_chain));
   store_ = std::move(service);
-  ControllerOptions core_options{
-      .name = name, .seed = generate_nonce(), .has_fence_command = !options.fence_command.empty()};
+  ControllerOptions core_options{.name = name,
+                                 .seed = generate_nonce(),
+                                 .has_fence_command = !options.fence_command.empty(),
+                                 .task_runner = &task_runner_};
   for (const auto& [member_name, address] : options.store.controllers) {
     core_options.controller_names.push_back(member_name);
   }

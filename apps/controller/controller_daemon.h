@@ -9,6 +9,7 @@
 #include "apps/controller/options.h"
 #include "controller/controller_core.h"
 #include "io/session/session.h"
+#include "io/thread_task_runner.h"
 #include "store/etcd/store_service.h"
 
 namespace blocknat::controller {
@@ -60,6 +61,7 @@ class ControllerDaemon : private ControllerOutput, private store::LogStoreObserv
   EventLoop& loop_;
   Timer timer_;
   bool is_run_posted_ = false;
+  ThreadTaskRunner task_runner_{loop_, [this] { run_core(); }};
   FenceRunner fence_runner_;
   api::MajorityClock clock_;
   std::unique_ptr<store::StoreService> store_;

@@ -98,7 +98,8 @@ void install_snapshot(benchmark::State& state) {
     Replica replica("");
     TableInstaller installer;
     StateChanges changes;
-    BLOCKNAT_CHECK(replica.apply_update(snapshot, {}, changes).has_value());
+    replica.apply_state(ClusterState::decode_snapshot(snapshot, StateScope::Border).value(),
+                        changes);
     installer.install_changes(replica.get_state(), changes);
     BLOCKNAT_CHECK(installer.get_digest() == get_region().installer.get_digest());
   }
@@ -106,7 +107,7 @@ void install_snapshot(benchmark::State& state) {
 }
 BENCHMARK(install_snapshot)->Unit(benchmark::kMillisecond);
 
-/// What a border's control thread does to compact its state file or to serve an empty peer.
+/// What a border's task does to compact its state file or to serve an empty peer.
 void encode_snapshot(benchmark::State& state) {
   const ClusterState& cluster_state = get_region().log.get_state();
   for ([[maybe_unused]] auto iteration : state) {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/client/api_client.h"
+#include "bench/control_plane/stall_probe.h"
 #include "io/clock.h"
 #include "io/http/http.h"
 
@@ -110,6 +111,7 @@ Status Experiment::measure_churn(Duration duration, Duration interval) {
   const auto store_directory = options_.get_disk_directory("controller-0") / "store";
   load_.set_change_rate(workload_.changes_per_second);
   load_.take_counters();
+  StallProbe probe(list_probed_nodes());
   MonotonicTime start_time = get_monotonic_time();
   for (Duration elapsed = interval; elapsed <= duration; elapsed += interval) {
     sim::UsageMeter meter;
@@ -130,6 +132,7 @@ Status Experiment::measure_churn(Duration duration, Duration interval) {
     fmt::print(" | {:.0f} {:.0f}\n", get_file_megabytes(store_directory, "db"),
                get_file_megabytes(store_directory));
   }
+  fmt::print("{}\n", probe.finish_probing());
   load_.set_change_rate(0);
   return cluster_.check_nodes();
 }
@@ -153,6 +156,7 @@ Status Experiment::measure_restart(bool is_full_resync) {
   load_.take_counters();
   load_.set_change_rate(std::min(workload_.changes_per_second, kMaxRestartChangeRate));
 
+  StallProbe probe(list_probed_nodes());
   const MonotonicTime start_time = get_monotonic_time();
   BLOCKNAT_RETURN_IF_ERROR(cluster_.start_nodes(NodeKind::Controller));
   for (const NodeSpec& border : empty_borders) {
@@ -173,6 +177,7 @@ Status Experiment::measure_restart(bool is_full_resync) {
       to_seconds(load_.take_counters().first_grant_time - start_time),
       to_seconds(get_synchronization_time() - start_time), border_seconds,
       meter.get_usage().at("controller").max_rss_bytes / 1'000'000);
+  fmt::print("{}\n", probe.finish_probing());
   return {};
 }
 
@@ -180,10 +185,12 @@ Status Experiment::measure_empty_border() {
   const NodeSpec border = list_nodes(NodeKind::Border).front();
   load_.set_change_rate(workload_.changes_per_second);
   BLOCKNAT_RETURN_IF_ERROR(cluster_.kill_node(border.name));
+  StallProbe probe(list_probed_nodes());
   const MonotonicTime start_time = get_monotonic_time();
   BLOCKNAT_RETURN_IF_ERROR(cluster_.start_node(border.name, launcher::DiskState::Empty));
   BLOCKNAT_RETURN_IF_ERROR(wait_for_borders(list_nodes(NodeKind::Controller).front(), {border}));
   fmt::print("empty border: serving after {:.2f} s\n", get_elapsed_seconds(start_time));
+  fmt::print("{}\n", probe.finish_probing());
   load_.set_change_rate(0);
   return {};
 }
@@ -219,6 +226,13 @@ std::vector<NodeSpec> Experiment::list_nodes(NodeKind kind) const {
   std::vector<NodeSpec> nodes;
   std::ranges::copy_if(options_.nodes, std::back_inserter(nodes),
                        [&](const NodeSpec& node) { return node.kind == kind; });
+  return nodes;
+}
+
+std::vector<NodeSpec> Experiment::list_probed_nodes() const {
+  std::vector<NodeSpec> nodes = list_nodes(NodeKind::Controller);
+  const std::vector<NodeSpec> borders = list_nodes(NodeKind::Border);
+  nodes.insert(nodes.end(), {borders.front(), borders.back()});
   return nodes;
 }
 

@@ -26,6 +26,8 @@ class Experiment {
 
  private:
   std::vector<launcher::NodeSpec> list_nodes(launcher::NodeKind kind) const;
+  /// Returns the controllers, the first border and the last one.
+  std::vector<launcher::NodeSpec> list_probed_nodes() const;
   void sample_usage(sim::UsageMeter& meter, bool is_measured);
   /// Returns when the last host received its state, or kNoDeadline.
   MonotonicTime get_synchronization_time();

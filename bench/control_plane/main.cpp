@@ -18,6 +18,7 @@ struct Options {
   int duration_seconds = 20;
   int interval_seconds = 10;
   bool measures_restarts = true;
+  bool measures_overload = true;
   std::filesystem::path directory;
 };
 
@@ -63,8 +64,10 @@ Status run_benchmark(const Options& options) {
   fmt::print("{} hosts hold {} leases\n", workload.host_count, load.take_counters().grant_count);
   BLOCKNAT_RETURN_IF_ERROR(
       experiment.measure_churn(options.duration_seconds * 1s, options.interval_seconds * 1s));
-  if (options.measures_restarts) {
+  if (options.measures_restarts && options.measures_overload) {
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_overload());
+  }
+  if (options.measures_restarts) {
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_empty_border());
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/false));
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/true));
@@ -80,6 +83,7 @@ void add_options(CLI::App& app, Options& options) {
   add_number("--hosts", workload.host_count);
   add_number("--borders", workload.border_count);
   add_number("--gateways", workload.gateway_count);
+  add_number("--vms-per-host", workload.vms_per_host);
   add_number("--leases", workload.lease_count);
   add_number("--rate", workload.changes_per_second, "Grants plus releases per second");
   add_number("--blocks-per-request", workload.blocks_per_request);
@@ -91,6 +95,7 @@ void add_options(CLI::App& app, Options& options) {
   app.add_flag("!--ahead-of-need", workload.is_urgent,
                "Let the leader delay requests to batch them");
   app.add_flag("!--no-restarts", options.measures_restarts, "Skip overload and restarts");
+  app.add_flag("!--no-overload", options.measures_overload, "Skip overload");
   app.add_option("--directory", options.directory, "Keep the logs and disks here")
       ->check(CLI::NonexistentPath);
 }

@@ -41,10 +41,11 @@ void BorderNode::start_process(DiskState disk_state) {
   session_id_ = get_world().random() | 1;
   boot_id_ = get_world().random() | 1;
   confirmed_head_.reset();
-  core_.emplace(
-      border::BorderConfig{
-          .name = get_name(), .boot_id = boot_id_, .permit_duration = get_world().permit_duration},
-      disk_.current.state_file, static_cast<BorderOutputs&>(*this), get_time());
+  core_.emplace(border::BorderConfig{.name = get_name(),
+                                     .boot_id = boot_id_,
+                                     .permit_duration = get_world().permit_duration,
+                                     .snapshot_chunk_bytes = kSnapshotChunkBytes},
+                disk_.current.state_file, static_cast<BorderOutputs&>(*this), get_time());
   forwarder_.emplace(core_->get_shared_state(), bundler_, static_cast<UplinkSink&>(*this));
   post(0s, [this] { handle_tick(); });
 }
@@ -53,7 +54,9 @@ void BorderNode::end_process(bool is_power_loss) {
   Random& random = get_world().random;
   if (pending_write_ && random.draw_bool(0.5)) {
     if (!pending_write_->replaces_file) {
-      pending_write_->bytes.resize(random.draw_below(pending_write_->bytes.size() + 1));
+      std::string bytes = pending_write_->encode_bytes();
+      bytes.resize(random.draw_below(bytes.size() + 1));
+      pending_write_ = {.records = std::move(bytes)};
     }
     finish_write();
   }
@@ -128,7 +131,7 @@ void BorderNode::finish_write() {
   if (pending_write_->replaces_file) {
     disk_.current.state_file.clear();
   }
-  disk_.current.state_file += pending_write_->bytes;
+  disk_.current.state_file += pending_write_->encode_bytes();
   disk_.current.is_confirmed = is_pending_write_confirmed_;
   pending_write_.reset();
 }

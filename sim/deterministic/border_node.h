@@ -45,6 +45,10 @@ class BorderNode final : public Node, border::BorderOutputs, border::UplinkSink 
   void send_report(const proto::BorderReport& report) override;
   void send_gossip(const std::string& peer_name, const proto::GossipMessage& message) override;
   void write_state(border::StateWrite write) override;
+  TaskRunner& get_task_runner() override { return *this; }
+  void report_invalid_snapshot(const Error& error) override {
+    check_status(tl::make_unexpected(error));
+  }
   void send_packets(border::PacketBatch packets) override;
   void finish_write();
   void check_status(const Status& status) const;

@@ -39,7 +39,9 @@ void ControllerNode::start_process(DiskState disk_state) {
       .seed = world.random(),
       .has_fence_command = world.has_fence_command,
       .permit_duration = world.permit_duration,
-      .max_entries_per_checkpoint = 10 + world.random.draw_below(100)};
+      .max_entries_per_checkpoint = 10 + world.random.draw_below(100),
+      .snapshot_chunk_bytes = kSnapshotChunkBytes,
+      .task_runner = this};
   core_.emplace(options, client_, static_cast<ControllerOutput&>(*this), get_time());
   core_->add_state_observer(world.lease_checker);
   member_.emplace(world, *this, disk_.current);

@@ -84,6 +84,15 @@ void Node::post_packet(Duration delay, Action action) {
   });
 }
 
+void Node::start_task(std::function<void()> task) {
+  Random& random = world_.random;
+  post(random.draw_duration(100us, random.draw_bool(0.1) ? 300ms : 5ms),
+       [this, task = std::move(task)] {
+         task();
+         post(world_.random.draw_duration(0s, 1ms), [this] { handle_timeout(); });
+       });
+}
+
 void Node::send_datagrams(std::span<const Datagram> datagrams) {
   for (const Datagram& datagram : datagrams) {
     Node& receiver = *world_.nodes.at(datagram.peer.address.get_value() & 0xff);

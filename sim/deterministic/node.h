@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/task_runner.h"
 #include "protocol/bundler.h"
 #include "sim/deterministic/scheduler.h"
 
@@ -11,6 +12,9 @@ struct World;
 using Bytes = std::vector<std::uint8_t>;
 
 enum class DiskState { Own, Empty, Old };
+
+/// Splits the snapshot of a simulated region into a few chunks.
+inline constexpr std::size_t kSnapshotChunkBytes = 1024;
 
 /// A node's durable data, and the copy that an "old disk" fault restores.
 template <typename Contents>
@@ -26,7 +30,7 @@ struct Disk {
 };
 
 /// A machine with one process that can be killed, paused and restarted.
-class Node : public DatagramSink {
+class Node : public DatagramSink, public TaskRunner {
  public:
   Node(World& world, std::string name);
 
@@ -42,6 +46,8 @@ class Node : public DatagramSink {
   void post(Duration delay, Action action);
   /// Like post, for a data packet, which discard_packets() can drop.
   void post_packet(Duration delay, Action action);
+  /// Runs `task` after a random delay, which is sometimes that of a very large state.
+  void start_task(std::function<void()> task) override;
   void send_datagrams(std::span<const Datagram> datagrams) override;
   virtual void receive_datagram(const Datagram& /*datagram*/) {}
 

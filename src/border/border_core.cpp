@@ -59,16 +59,73 @@ BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderO
     : config_(std::move(config)),
       outputs_(outputs),
       start_time_(current_time),
-      replica_(state_file),
+      replica_(state_file, outputs_.get_task_runner()),
+      loader_(outputs_.get_task_runner()),
       token_clock_(config_.boot_id, current_time),
-      gossip_(config_.name, config_.boot_id, token_clock_),
+      gossip_(config_.name, config_.boot_id, token_clock_,
+              {outputs_.get_task_runner(), config_.boot_id, config_.snapshot_chunk_bytes}),
       controllers_(config_.boot_id),
       witnesses_(token_clock_, config_.permit_duration, shared_state_.get_witness_mailbox()),
       permit_(token_clock_, config_.permit_duration),
       next_report_time_(current_time),
       next_audit_time_(current_time) {
-  installer_.install_changes(get_state(), {.reloaded = true});
+  installer_.install_changes(get_state(), {.reloaded = true}, outputs_.get_task_runner());
   publish_view(current_time);
+}
+
+Status BorderCore::apply_log(std::string_view peer_name, const Revision& head, const auto& message,
+                             MonotonicTime current_time) {
+  const Revision previous = replica_.get_revision();
+  if (loader_.is_loading() ||
+      (!previous.is_before(head) && (message.snapshot().empty() || get_state().has_full_scope()))) {
+    return {};
+  }
+  std::string snapshot = message.snapshot();
+  if (const proto::SnapshotChunk& chunk = message.snapshot_chunk();
+      previous.is_before(from_proto(chunk.revision()))) {
+    snapshot = loader_.get_receiver().add_chunk(peer_name, chunk, current_time).value_or("");
+    if (peer_name.empty()) {
+      next_report_time_ = kImmediately;
+    }
+  }
+  if (!snapshot.empty()) {
+    loader_.start_loading(std::move(snapshot), previous, installer_);
+    BLOCKNAT_RETURN_IF_ERROR(finish_loading());
+  }
+  if (loader_.is_loading()) {
+    return {};
+  }
+  const Revision first_revision = replica_.get_revision();
+  StateChanges changes;
+  Status status = replica_.apply_entries(message.entries(), changes);
+  if (replica_.get_revision() != first_revision) {
+    installer_.install_changes(get_state(), changes, outputs_.get_task_runner());
+    publish_changes(changes);
+  }
+  return status;
+}
+
+Status BorderCore::finish_loading() {
+  std::optional<Result<SnapshotLoader::LoadedState>> result = loader_.take_result();
+  if (!result) {
+    return {};
+  }
+  BLOCKNAT_RETURN_IF_ERROR(*result);
+  auto& [state, installer] = **result;
+  StateChanges changes;
+  replica_.apply_state(std::move(state), changes);
+  if (installer) {
+    installer_ = std::move(*installer);
+    publish_changes(changes);
+  }
+  return {};
+}
+
+void BorderCore::publish_changes(const StateChanges& changes) {
+  if (is_caught_up()) {
+    outputs_.mirror_changes(get_state(), changes);
+  }
+  next_report_time_ = kImmediately;
 }
 
 Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTime current_time) {
@@ -84,7 +141,7 @@ Status BorderCore::handle_update(const proto::BorderUpdate& update, MonotonicTim
     shared_state_.request_kernel_echo(HostId(host_id));
   }
   replica_.promise_epoch(update.promised_epoch());
-  Status status = apply_log(head, update.snapshot(), update.entries());
+  Status status = apply_log("", head, update, current_time);
   // A report makes the sender repeat what was lost.
   if (replica_.get_revision().is_before(head)) {
     next_report_time_ = std::min(next_report_time_, current_time + kLaggingReportDelay);
@@ -98,7 +155,7 @@ Status BorderCore::handle_gossip(std::string_view peer_name, const proto::Gossip
   gossip_.handle_message(peer_name, message, current_time);
   replica_.promise_epoch(message.promised_epoch());
   Status status =
-      apply_log(from_proto(message.applied_revision()), message.snapshot(), message.entries());
+      apply_log(peer_name, from_proto(message.applied_revision()), message, current_time);
   reconcile(current_time);
   return status;
 }
@@ -127,6 +184,9 @@ void BorderCore::set_path_condition(BorderCondition condition, MonotonicTime cur
 }
 
 void BorderCore::handle_timeout(MonotonicTime current_time) {
+  if (const Status status = finish_loading(); !status) {
+    outputs_.report_invalid_snapshot(status.error());
+  }
   reconcile(current_time);
 }
 
@@ -144,27 +204,10 @@ std::size_t BorderCore::count_live_peers(MonotonicTime current_time) const {
       gossip_.get_peers(), [&](const auto& entry) { return entry.second.is_alive(current_time); }));
 }
 
-Status BorderCore::apply_log(const Revision& head, std::string_view snapshot,
-                             const google::protobuf::RepeatedPtrField<std::string>& entries) {
-  const Revision previous = replica_.get_revision();
-  if (!previous.is_before(head) && (snapshot.empty() || get_state().has_full_scope())) {
-    return {};
-  }
-  StateChanges changes;
-  Status status = replica_.apply_update(snapshot, entries, changes);
-  if (replica_.get_revision() != previous) {
-    installer_.install_changes(get_state(), changes);
-    if (is_caught_up()) {
-      outputs_.mirror_changes(get_state(), changes);
-    }
-    next_report_time_ = kImmediately;
-  }
-  return status;
-}
-
 void BorderCore::reconcile(MonotonicTime current_time) {
   if (current_time >= next_audit_time_) {
-    repaired_slot_count_ += installer_.audit_addresses(get_state());
+    repaired_slot_count_ += loader_.is_loading() ? 0 : installer_.audit_addresses(get_state());
+    loader_.get_receiver().discard_obsolete_chunks(replica_.get_revision(), current_time);
     update_relays(current_time);
     next_audit_time_ = current_time + kAuditInterval;
   }
@@ -181,7 +224,7 @@ void BorderCore::reconcile(MonotonicTime current_time) {
   if (!is_member_at_other_address() || !has_controller(current_time)) {
     // Before the report, which lets a grant be used: peers without a controller need it first.
     gossip_.send_messages(
-        replica_,
+        replica_, loader_,
         {.offers_disk = offers_disk(current_time),
          .is_caught_up = is_caught_up(),
          .is_forwarding = is_forwarding(),
@@ -471,10 +514,16 @@ void BorderCore::send_report(MonotonicTime current_time) {
     for (const std::string_view entry : replica_.get_recent_log().list_entries_after(*revision)) {
       report.add_requested_entries(std::string(entry));
     }
-    if (report.requested_entries().empty() && controllers_.take_snapshot_request(current_time)) {
-      report.set_requested_snapshot(get_state().encode_border_snapshot());
+    if (report.requested_entries().empty() && !requested_snapshot_.is_pending() &&
+        controllers_.take_snapshot_request(current_time)) {
+      requested_snapshot_ = {outputs_.get_task_runner(),
+                             [state = get_state()] { return state.encode_border_snapshot(); }};
     }
   }
+  if (std::optional<std::string> snapshot = requested_snapshot_.take_result()) {
+    report.set_requested_snapshot(std::move(*snapshot));
+  }
+  *report.mutable_snapshot_progress() = loader_.get_progress(current_time);
   next_report_time_ = current_time + kReportInterval;
   outputs_.send_report(report);
 }

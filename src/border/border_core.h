@@ -14,6 +14,7 @@
 #include "border/replication/outputs.h"
 #include "border/replication/permit.h"
 #include "border/replication/replica.h"
+#include "border/replication/snapshot_loader.h"
 #include "border/replication/witness_tracker.h"
 #include "state/permit_rules.h"
 
@@ -26,6 +27,7 @@ struct BorderConfig {
   Duration permit_duration = kPermitDuration;
   /// This machine's. If it is unspecified, it matches any declared address.
   Ipv4Address underlay_address;
+  std::size_t snapshot_chunk_bytes = kDefaultSnapshotChunkBytes;
 };
 
 /// All protocol logic of a border apart from the packet path, without I/O. Packets are handled by
@@ -33,7 +35,7 @@ struct BorderConfig {
 class BorderCore {
  public:
   /// `state_file` is the contents of the state file; it is empty for an empty disk. The constructor
-  /// calls nothing in `outputs`.
+  /// calls only get_task_runner of `outputs`.
   BorderCore(BorderConfig config, std::string_view state_file, BorderOutputs& outputs,
              MonotonicTime current_time);
 
@@ -78,9 +80,13 @@ class BorderCore {
 
  private:
   bool is_caught_up() const { return catch_up_source_ != CatchUpSource::None; }
-  /// `head` is the sender's revision, which bounds that of the snapshot and the entries.
-  Status apply_log(const Revision& head, std::string_view snapshot,
-                   const google::protobuf::RepeatedPtrField<std::string>& entries);
+  /// `message` is a BorderUpdate, or the GossipMessage of `peer_name`. `head` is the sender's
+  /// revision, which bounds that of the snapshot and the entries.
+  Status apply_log(std::string_view peer_name, const Revision& head, const auto& message,
+                   MonotonicTime current_time);
+  /// Takes over the state from a snapshot whose task has finished, if there is one.
+  Status finish_loading();
+  void publish_changes(const StateChanges& changes);
   /// Derives the condition from the inputs so far, and emits every output that is due.
   void reconcile(MonotonicTime current_time);
   void apply_host_observations(MonotonicTime current_time);
@@ -111,6 +117,8 @@ class BorderCore {
   std::optional<MonotonicTime> first_input_time_;
   Replica replica_;
   TableInstaller installer_;
+  SnapshotLoader loader_;
+  BackgroundTask<std::string> requested_snapshot_;
   SharedState shared_state_;
   TokenClock token_clock_;
   Gossip gossip_;

@@ -18,7 +18,7 @@ void StateWriter::start_write(StateWrite write) {
 Status StateWriter::perform_write(const StateWrite& write) {
   if (write.replaces_file) {
     append_descriptor_.reset();
-    return write_file_durably(path_, write.bytes);
+    return write_file_durably(path_, write.encode_bytes());
   }
   if (!append_descriptor_.is_valid()) {
     append_descriptor_.reset(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
@@ -26,7 +26,7 @@ Status StateWriter::perform_write(const StateWrite& write) {
       return make_system_error("cannot open {}", path_.string());
     }
   }
-  BLOCKNAT_RETURN_IF_ERROR(write_all(append_descriptor_.get(), write.bytes));
+  BLOCKNAT_RETURN_IF_ERROR(write_all(append_descriptor_.get(), write.encode_bytes()));
   if (fdatasync(append_descriptor_.get()) != 0) {
     return make_system_error("cannot sync {}", path_.string());
   }

@@ -17,11 +17,13 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
       output_(output),
       random_(options_.seed),
       boot_id_(random_() | 1),
-      loader_(store, log_),
+      log_(*options_.task_runner),
+      loader_(store, log_, *options_.task_runner),
       history_(log_, loader_),
-      checkpointer_(store, options_.max_entries_per_checkpoint),
+      checkpointer_(store, *options_.task_runner, options_.max_entries_per_checkpoint),
       peers_(options_.name, options_.controller_names),
-      border_publisher_(log_, loader_, output),
+      border_publisher_(log_, loader_, output,
+                        {*options_.task_runner, boot_id_, options_.snapshot_chunk_bytes}),
       agent_publisher_(log_.get_revealed_state(), output),
       queries_(agent_publisher_, peers_),
       election_(options_, peers_, loader_, current_time),
@@ -34,9 +36,14 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
 void ControllerCore::handle_timeout(MonotonicTime current_time, WallTime wall_time) {
   advance_time(current_time);
   has_new_input_ = false;
+  if (loader_.has_read_result()) {
+    apply_read_result();
+  }
   if (current_time >= tick_time_) {
     handle_tick();
   }
+  checkpointer_.write_encoded_checkpoint();
+  collect_border_snapshot();
   update_leadership();
   advance_watermark();
   // Borders go before the next entry: a snapshot needs a head state without staged records.
@@ -78,7 +85,7 @@ void ControllerCore::handle_tick() {
   if (leader_) {
     leader_->get_writer().retry_append();
     if (log_.get_revealed_revision().epoch == leader_->get_epoch()) {
-      checkpointer_.write_checkpoint_if_due(log_.get_revealed_state());
+      checkpointer_.start_checkpoint_if_due(log_.get_revealed_state());
     }
   }
   // An entry that has not arrived within a tick was lost, or its leader died before pushing it.
@@ -151,8 +158,9 @@ void ControllerCore::advance_watermark() {
       log_.get_revealed_revision() != log_.get_committed_revision()) {
     const bool may_reduce_durability =
         is_leader() && leader_->find_revoker()->get_witnesses().may_reduce_durability();
-    log_.publish_entries(compute_watermark(log_, to_revision(store_status_.local_head), peers_,
-                                           borders_, may_reduce_durability, current_time_));
+    has_new_input_ |=
+        !log_.publish_entries(compute_watermark(log_, to_revision(store_status_.local_head), peers_,
+                                                borders_, may_reduce_durability, current_time_));
   }
   is_ready_ = log_.get_revealed_revision().epoch == loader_.get_epoch() &&
               !log_.get_revealed_revision().is_before(loader_.get_loaded_revision());

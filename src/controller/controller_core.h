@@ -101,12 +101,15 @@ class ControllerCore : public ControlPlane {
   /// Returns whether `report` is from another machine than the member that has its name.
   bool is_from_other_machine(const std::string& border_name,
                              const proto::BorderReport& report) const;
+  void start_border_snapshot_decoding(const std::string& border_name, const std::string& snapshot);
+  void collect_border_snapshot();
   void route_host_request(proto::HostRequest request);
   void append_pushed_entries(proto::PeerMessage& message);
   void submit_command(proto::Command command, CommandCallback callback,
                       AbandonmentCheck is_abandoned);
 
   void handle_tick();
+  void apply_read_result();
   void update_leadership();
   void handle_writer_outcome(LogWriter::Outcome outcome);
   void step_down(std::string_view reason);
@@ -131,6 +134,7 @@ class ControllerCore : public ControlPlane {
   store::StoreStatus store_status_;
   /// From the border with `store_status_.snapshot_boot_id`. May be null.
   std::shared_ptr<const store::RestoredLog> border_snapshot_;
+  BackgroundTask<Result<store::RestoredLog>> border_snapshot_decoding_;
   /// By border name, the last process that log_address_mismatch has reported.
   std::map<std::string, std::uint64_t> mismatched_boot_ids_;
 

@@ -141,16 +141,34 @@ void ControllerCore::handle_border_report(SessionId session_id, const std::strin
     return;
   }
   if (!report.requested_snapshot().empty() && report.boot_id() == store_status_.snapshot_boot_id) {
-    if (Result<store::RestoredLog> log = decode_border_snapshot(report.requested_snapshot())) {
-      border_snapshot_ = std::make_shared<const store::RestoredLog>(std::move(*log));
-    } else {
-      output_.log_event(fmt::format("cannot recover the state of border {}: {}", border_name,
-                                    log.error().message));
-    }
+    start_border_snapshot_decoding(border_name, report.requested_snapshot());
   }
   hosts_.record_border_liveness(report.liveness(), current_time);
   history_.check_border_revision(border_name, from_proto(report.applied_revision()), is_leader());
   border_publisher_.handle_report(session_id, report, current_time);
+}
+
+void ControllerCore::start_border_snapshot_decoding(const std::string& border_name,
+                                                    const std::string& snapshot) {
+  if (border_snapshot_decoding_.is_pending()) {
+    return;
+  }
+  border_snapshot_decoding_ = {
+      *options_.task_runner, [border_name, snapshot] {
+        return decode_border_snapshot(snapshot).map_error([&](const Error& error) {
+          return Error{fmt::format("border {}: {}", border_name, error.message)};
+        });
+      }};
+  collect_border_snapshot();
+}
+
+void ControllerCore::collect_border_snapshot() {
+  std::optional<Result<store::RestoredLog>> log = border_snapshot_decoding_.take_result();
+  if (log && *log) {
+    border_snapshot_ = std::make_shared<const store::RestoredLog>(std::move(**log));
+  } else if (log) {
+    output_.log_event("cannot recover the state of " + log->error().message);
+  }
 }
 
 void ControllerCore::handle_peer_message(const std::string& peer_name, proto::PeerMessage message,
@@ -253,6 +271,7 @@ void ControllerCore::handle_store_status(const store::StoreStatus& status,
   }
   if (status.snapshot_boot_id != store_status_.snapshot_boot_id) {
     border_snapshot_.reset();
+    border_snapshot_decoding_ = {};
   }
   store_status_ = status;
   loader_.handle_store_status(status);
@@ -271,10 +290,15 @@ void ControllerCore::handle_read_result(store::RequestId request_id,
                                         std::optional<store::ReadResult> result,
                                         MonotonicTime current_time) {
   record_input(current_time);
-  const Status status = loader_.handle_read_result(request_id, std::move(result), current_time);
-  if (!status) {
+  loader_.handle_read_result(request_id, std::move(result), current_time);
+  apply_read_result();
+}
+
+void ControllerCore::apply_read_result() {
+  if (const Status status = loader_.apply_read_result(current_time_); !status) {
     output_.log_event("cannot load the log: " + status.error().message);
   }
+  has_new_input_ |= loader_.has_read_result() && !loader_.is_decoding_checkpoint();
   history_.handle_log_read();
   if (leader_ && leader_->get_epoch() != loader_.get_epoch()) {
     // A late completion of its append must not add an entry that the new epoch lacks.

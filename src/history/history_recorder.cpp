@@ -122,13 +122,20 @@ void HistoryRecorder::start_segment(const ClusterState& state, std::int64_t star
       backlog_record_bytes_ > options_.max_backlog_bytes) {
     return;
   }
-  std::string snapshot = state.encode_snapshot(StateScope::Full);
   last_revision_ = state.get_revision();
-  segment_snapshot_bytes_ = snapshot.size();
   segment_record_bytes_ = 0;
   ++backlog_snapshot_count_;
-  queue_write({.segment_start = HistoryWriter::SegmentStart{*last_revision_, start_unix_ms},
-               .bytes = std::move(snapshot)});
+  worker_.submit_job(
+      [this, state, start_unix_ms] {
+        std::string snapshot = state.encode_snapshot(StateScope::Full);
+        const std::size_t snapshot_bytes = snapshot.size();
+        writer_.queue_write(
+            {.segment_start = HistoryWriter::SegmentStart{state.get_revision(), start_unix_ms},
+             .bytes = std::move(snapshot)});
+        return snapshot_bytes;
+      },
+      [this](std::size_t snapshot_bytes) { segment_snapshot_bytes_ = snapshot_bytes; });
+  write_backlog();
 }
 
 bool HistoryRecorder::is_segment_full() const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "state/resources/resource_kind.h"
+#include "state/snapshot_parts.h"
 
 namespace blocknat::history {
 
@@ -28,18 +29,18 @@ std::vector<const proto::Vm*> list_lease_vms(const ResourceSet& resources, const
 }
 
 Status PortTracker::load_snapshot(const Frame& frame) {
-  google::protobuf::Arena arena;
-  auto& snapshot = *google::protobuf::Arena::CreateMessage<proto::Snapshot>(&arena);
-  if (!parse_payload(frame, snapshot)) {
-    return make_error("the snapshot is malformed");
-  }
-  BLOCKNAT_RETURN_IF_ERROR(check_format_version(snapshot));
-  auto& vms = *snapshot.mutable_resources()->mutable_vms();
-  const auto is_untracked = [this](const proto::Vm& vm) {
-    return !hosts_.contains(HostId(vm.host_uid()));
-  };
-  vms.erase(std::remove_if(vms.begin(), vms.end(), is_untracked), vms.end());
+  BLOCKNAT_ASSIGN_OR_RETURN(parts, split_snapshot(frame.payload));
+  const proto::Snapshot& snapshot = parts.message;
   resources_ = ResourceSet(snapshot.resources());
+  proto::ResourceChange change;
+  for (const std::string_view bytes : hosts_.empty() ? std::span<std::string_view>() : parts.vms) {
+    if (!change.mutable_vm()->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return make_error("the snapshot has a malformed VM");
+    }
+    if (hosts_.contains(HostId(change.vm().host_uid()))) {
+      resources_.apply_change(change);
+    }
+  }
 
   const auto address = std::find_if(snapshot.addresses().begin(), snapshot.addresses().end(),
                                     [this](const auto& candidate) {
@@ -53,19 +54,12 @@ Status PortTracker::load_snapshot(const Frame& frame) {
     const std::string& states = address->unowned_states();
     is_holder_unknown_ = index < states.size() && can_send(static_cast<BlockState>(states[index]));
   }
-  for (const proto::HostBlocksSnapshot& blocks : snapshot.host_blocks()) {
-    const int block_count = std::min({blocks.block_keys_size(), blocks.lease_ids_size(),
-                                      static_cast<int>(blocks.states().size())});
-    const std::string& owner_counts = blocks.owner_counts();
-    std::span<const std::uint64_t> vm_ids = to_span(blocks.vm_ids());
-    for (int index = 0; index < block_count; ++index) {
-      const auto owners = take_owners(vm_ids, index < std::ssize(owner_counts)
-                                                  ? static_cast<std::uint8_t>(owner_counts[index])
-                                                  : 0);
-      if (can_send(static_cast<BlockState>(blocks.states()[index]))) {
-        update_lease({BlockKey::from_integer(blocks.block_keys(index)), address->block_size(),
-                      LeaseId(blocks.lease_ids(index)), HostId(blocks.host_id()),
-                      GatewayId(address->gateway_id()), owners.value_or(LeaseOwners())});
+  for (const std::string_view bytes : parts.host_blocks) {
+    BLOCKNAT_ASSIGN_OR_RETURN(host, decode_host_blocks(bytes, /*includes_owners=*/true));
+    for (const HostBlock& block : host.blocks) {
+      if (block.key.address == endpoint_.address && can_send(block.state)) {
+        update_lease({block.key, address->block_size(), block.lease_id, host.host_id,
+                      GatewayId(address->gateway_id()), host.get_owners(block)});
       }
     }
   }

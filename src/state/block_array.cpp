@@ -8,32 +8,39 @@ namespace blocknat {
 
 static_assert(std::endian::native == std::endian::little, "release_order is copied as it is");
 
+void BlockArray::reserve_blocks(std::size_t block_count) {
+  std::vector<Block>& slots = storage_.get_mutable().slots;
+  slots.reserve(slots.size() + block_count);
+}
+
 void BlockArray::occupy_block(std::size_t index, const Block& block) {
-  if (unused_slot_indexes_.empty()) {
-    entries_[index] = static_cast<std::uint16_t>(slots_.size());
-    slots_.push_back(block);
+  auto& [entries, slots, unused_slot_indexes] = storage_.get_mutable();
+  if (unused_slot_indexes.empty()) {
+    entries[index] = static_cast<std::uint16_t>(slots.size());
+    append_sparingly(slots, block);
   } else {
-    entries_[index] = unused_slot_indexes_.back();
-    unused_slot_indexes_.pop_back();
-    slots_[entries_[index]] = block;
+    entries[index] = unused_slot_indexes.back();
+    unused_slot_indexes.pop_back();
+    slots[entries[index]] = block;
   }
 }
 
 void BlockArray::set_state(std::size_t index, BlockState state) {
-  slots_[entries_[index]].state = state;
+  auto& [entries, slots, unused_slot_indexes] = storage_.get_mutable();
+  slots[entries[index]].state = state;
   if (state != BlockState::Free) {
     return;
   }
   if (last_release_order_ == kMaxReleaseOrder) {
     compact_release_order();
   }
-  unused_slot_indexes_.push_back(entries_[index]);
-  entries_[index] = kFreeFlag + ++last_release_order_;
+  unused_slot_indexes.push_back(entries[index]);
+  entries[index] = kFreeFlag + ++last_release_order_;
 }
 
 void BlockArray::compact_release_order() {
   std::vector<std::uint16_t*> released_entries;
-  for (std::uint16_t& entry : entries_) {
+  for (std::uint16_t& entry : storage_.get_mutable().entries) {
     if (entry > kFreeFlag) {
       released_entries.push_back(&entry);
     }
@@ -50,7 +57,7 @@ std::string BlockArray::export_release_order() const {
     return {};
   }
   std::vector<std::uint16_t> orders(size());
-  std::ranges::transform(entries_, orders.begin(), [](std::uint16_t entry) {
+  std::ranges::transform(storage_->entries, orders.begin(), [](std::uint16_t entry) {
     return static_cast<std::uint16_t>(std::max(entry, kFreeFlag) - kFreeFlag);
   });
   return {reinterpret_cast<const char*>(orders.data()), orders.size() * sizeof(std::uint16_t)};
@@ -60,9 +67,10 @@ bool BlockArray::import_release_order(std::string_view bytes) {
   if (bytes.size() != size() * sizeof(std::uint16_t)) {
     return bytes.empty();
   }
-  std::memcpy(entries_.data(), bytes.data(), bytes.size());
+  std::vector<std::uint16_t>& entries = storage_.get_mutable().entries;
+  std::memcpy(entries.data(), bytes.data(), bytes.size());
   std::uint16_t last_order = 0;
-  for (std::uint16_t& entry : entries_) {
+  for (std::uint16_t& entry : entries) {
     last_order = std::max(last_order, entry);
     entry |= kFreeFlag;
   }

@@ -166,7 +166,6 @@ void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change
   if (change_set.changes().empty()) {
     return;
   }
-  encoded_resources_.reset();
   const std::size_t previous_gateway_count = changes.gateways.size();
   for (const proto::ResourceChange& change : change_set.changes()) {
     if (scope_ == StateScope::Border && is_vm_change(change)) {
@@ -321,7 +320,6 @@ void ClusterState::apply_revoke_all(const proto::RevokeAll& revoke_all, StateCha
   next_lease_id_ += increment;
   resources_.skip_uids(kMinSkippedGatewayUids + increment % kMinSkippedGatewayUids,
                        kMinSkippedVmUids + increment % kMinSkippedVmUids);
-  encoded_resources_.reset();
   revoke_all_epoch_ = revoke_all.epoch();
   changes.reloaded = true;
 }
@@ -339,7 +337,6 @@ Status ClusterState::apply_inheritance(const proto::Inheritance& inheritance) {
       resources_.skip_uids(std::max(last_uid, member.uid()) - last_uid, 0);
     }
   }
-  encoded_resources_.reset();
   return long_holds_.add_holds(inheritance.long_holds(), to_milliseconds(long_holds_.get_clock()));
 }
 

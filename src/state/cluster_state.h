@@ -70,17 +70,25 @@ struct StateChanges {
 
 /// The state that the log builds: declared resources, leases, incarnations and border membership.
 /// Applying the same entries gives the same state on every node.
+///
+/// A copy shares the leases and the VMs with the original, and its cost grows only with the numbers
+/// of hosts and addresses. Another thread may use it while the original changes.
 class ClusterState {
  public:
   explicit ClusterState(StateScope scope = StateScope::Full) : scope_(scope) {}
 
   /// Fails if `encoded_snapshot` is malformed, inconsistent or of another format version.
-  /// Snapshot.has_full_state overrides `scope`.
-  static Result<ClusterState> decode_snapshot(std::string_view encoded_snapshot, StateScope scope);
-  /// The order in which blocks were freed takes 2 bytes per block, and only a leader uses it.
-  std::string encode_snapshot(StateScope scope, bool includes_release_order = false) const;
-  /// Encodes everything in this state's scope, in a form that borders of every release can read.
-  std::string encode_border_snapshot() const;
+  /// With StateScope::Border, Snapshot.has_full_state gives the full scope, but with opaque VMs:
+  /// see ResourceSet::import_opaque_vms.
+  static Result<ClusterState> decode_snapshot(std::string_view encoded_snapshot, StateScope scope,
+                                              TaskRunner& runner = TaskRunner::get_inline_runner());
+  /// See LeaseEncoding for `includes_release_order`.
+  std::string encode_snapshot(StateScope scope, bool includes_release_order = false,
+                              TaskRunner& runner = TaskRunner::get_inline_runner()) const;
+  /// Encodes everything in this state's scope, in a form that every member border can read.
+  std::string encode_border_snapshot(TaskRunner& runner = TaskRunner::get_inline_runner()) const;
+  /// Returns roughly the size of encode_border_snapshot, in constant time.
+  std::size_t estimate_snapshot_bytes() const;
 
   /// Applies the successor of the current revision. Any other entry fails and changes nothing.
   /// An entry with an invalid record, which no correct leader writes, fails and leaves the state
@@ -128,13 +136,6 @@ class ClusterState {
   }
 
  private:
-  /// Two encoded Snapshot messages that hold only resources.
-  struct EncodedResources {
-    std::string without_vms;
-    std::string vms;
-  };
-
-  const EncodedResources& get_encoded_resources() const;
   void apply_resource_changes(const proto::ResourceChangeSet& change_set, StateChanges& changes);
   void apply_deletion(const proto::ResourceReference& deletion, StateChanges& changes);
   Status apply_registration(const proto::Registration& registration, StateChanges& changes);
@@ -158,8 +159,6 @@ class ClusterState {
   StateScope scope_;
   Revision revision_;
   ResourceSet resources_;
-  /// A cache: leases change far more often than resources.
-  mutable std::shared_ptr<const EncodedResources> encoded_resources_;
   LeaseMap leases_;
   LongHoldLedger long_holds_;
   MoveTable moves_;

@@ -7,13 +7,6 @@
 namespace blocknat {
 namespace {
 
-std::optional<std::size_t> find_block_index(const AddressBlocks& blocks, std::uint32_t port) {
-  if (port < kFirstLeasedPort || (port & (blocks.block_size - 1)) != 0) {
-    return std::nullopt;
-  }
-  return (port - kFirstLeasedPort) >> std::countr_zero(blocks.block_size);
-}
-
 bool is_valid_transition(BlockState from, BlockState to) {
   return (to == BlockState::Free && from != BlockState::Free) ||
          (to == BlockState::Fencing && from == BlockState::Leased) ||
@@ -52,7 +45,7 @@ const Block* LeaseMap::find_block(BlockKey key) const {
   if (blocks == nullptr) {
     return nullptr;
   }
-  const auto index = find_block_index(*blocks, key.first_port);
+  const auto index = blocks->find_index(key.first_port);
   return index ? &blocks->blocks[*index] : nullptr;
 }
 
@@ -65,7 +58,7 @@ void LeaseMap::prefetch_blocks(
 
 std::span<const HostBlock> LeaseMap::get_host_blocks(HostId host_id) const {
   const auto iterator = host_blocks_.find(host_id);
-  return iterator == host_blocks_.end() ? std::span<const HostBlock>() : iterator->second;
+  return iterator == host_blocks_.end() ? std::span<const HostBlock>() : *iterator->second;
 }
 
 const HostBlock* LeaseMap::find_host_block(HostId host_id, LeaseId lease_id) const {
@@ -78,8 +71,8 @@ LeaseOwners LeaseMap::get_owners(const HostBlock& block) const {
   if (block.vm_id.is_valid()) {
     return {block.vm_id};
   }
-  const auto slices = slice_owners_.find(block.lease_id);
-  return slices == slice_owners_.end() ? LeaseOwners() : slices->second;
+  const LeaseOwners* owners = slice_owners_.find_value(block.lease_id);
+  return owners == nullptr ? LeaseOwners() : *owners;
 }
 
 LeaseOwners LeaseMap::get_owners(const Block& block) const {
@@ -237,6 +230,7 @@ void LeaseMap::revoke_all_blocks(bool is_history_known) {
     blocks.probation_count = 0;
     blocks.has_moved_quarantine = false;
     blocks.blocks = BlockArray(blocks.blocks.size());
+    blocks.blocks.reserve_blocks(blocks.blocks.size());
     for (std::size_t index = 0; index < blocks.blocks.size(); ++index) {
       blocks.blocks.occupy_block(index, {.state = BlockState::Fencing});
       add_to_totals({blocks, index});
@@ -269,7 +263,7 @@ void LeaseMap::inherit_probations(const proto::ProbationDurations& durations) {
 std::optional<LeaseMap::BlockPosition> LeaseMap::find_position(BlockKey key) {
   const auto entry = addresses_.find(key.address);
   const auto index =
-      entry == addresses_.end() ? std::nullopt : find_block_index(entry->second, key.first_port);
+      entry == addresses_.end() ? std::nullopt : entry->second.find_index(key.first_port);
   return index ? std::optional(BlockPosition{entry->second, *index}) : std::nullopt;
 }
 
@@ -314,15 +308,15 @@ Status LeaseMap::occupy_block(BlockKey key, const LeaseTerms& terms, BlockState 
   blocks.probation_count -= needs_probation(key, blocks.block_size) ? 1 : 0;
   add_to_totals(*position);
   if (terms.host_id.is_valid()) {
-    host_blocks_[terms.host_id].push_back(
-        {.lease_id = terms.lease_id,
-         .vm_id = terms.owners.size() == 1 ? terms.owners.front() : VmId(),
-         .key = key,
-         .state = state,
-         .is_reissued = terms.is_reissued});
+    append_sparingly(host_blocks_[terms.host_id].get_mutable(),
+                     {.lease_id = terms.lease_id,
+                      .vm_id = terms.owners.size() == 1 ? terms.owners.front() : VmId(),
+                      .key = key,
+                      .state = state,
+                      .is_reissued = terms.is_reissued});
   }
   if (terms.owners.size() > 1) {
-    slice_owners_[terms.lease_id] = terms.owners;
+    slice_owners_.set_value(terms.lease_id, terms.owners);
   }
   return {};
 }
@@ -332,13 +326,13 @@ void LeaseMap::update_host_index(const Block& block, BlockState state) {
   if (host == host_blocks_.end()) {
     return;
   }
-  std::vector<HostBlock>& blocks = host->second;
+  std::vector<HostBlock>& blocks = host->second.get_mutable();
   const auto entry = std::ranges::lower_bound(blocks, block.lease_id, {}, &HostBlock::lease_id);
   if (state != BlockState::Free) {
     entry->state = state;
     return;
   }
-  slice_owners_.erase(block.lease_id);
+  slice_owners_.erase_key(block.lease_id);
   if (blocks.size() > 1) {
     blocks.erase(entry);
   } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
@@ -9,9 +10,11 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/copy_on_write.h"
 #include "base/hash.h"
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/task_runner.h"
 #include "base/time.h"
 #include "protocol/log.pb.h"
 #include "state/block_array.h"
@@ -57,6 +60,13 @@ struct AddressBlocks {
   bool has_moved_quarantine = false;
   BlockArray blocks;
 
+  /// Returns nothing unless a block starts at `port`.
+  std::optional<std::size_t> find_index(std::uint32_t port) const {
+    if (port < kFirstLeasedPort || (port & (block_size - 1)) != 0) {
+      return std::nullopt;
+    }
+    return (port - kFirstLeasedPort) >> std::countr_zero(block_size);
+  }
   BlockKey get_key(std::size_t block_index) const {
     return {.address = address,
             .first_port = static_cast<std::uint16_t>(kFirstLeasedPort + block_index * block_size)};
@@ -92,15 +102,32 @@ constexpr std::uint64_t compute_lease_hash(BlockKey key, LeaseId lease_id, HostI
                         host_id.get_value());
 }
 
-/// The state of every block of every assigned address.
+/// What a Snapshot has of a LeaseMap.
+struct LeaseEncoding {
+  bool includes_owners = true;
+  /// The order in which blocks were freed takes 2 bytes per block, and only a leader uses it.
+  bool includes_release_order = false;
+  /// See HostBlocksSnapshot.packed_blocks.
+  bool is_packed = false;
+};
+
+struct DecodedHostBlocks;
+
+/// The state of every block of every assigned address. Copies share the blocks of each address and
+/// of each host until they change, so a change invalidates every Block and HostBlock reference.
 class LeaseMap {
  public:
   using AddressMap = boost::unordered_flat_map<Ipv4Address, AddressBlocks>;
 
-  /// Fails if the addresses of `snapshot` are inconsistent or do not match its digest.
-  static Result<LeaseMap> import_snapshot(const proto::Snapshot& snapshot);
-  void export_snapshot(proto::Snapshot& snapshot, bool includes_owners,
-                       bool includes_release_order) const;
+  /// `host_blocks` has the encoded elements of that field of `snapshot`. Fails if they and the
+  /// addresses are inconsistent or do not match the digest.
+  static Result<LeaseMap> import_snapshot(const proto::Snapshot& snapshot,
+                                          std::span<const std::string_view> host_blocks,
+                                          bool includes_owners, TaskRunner& runner);
+  /// Exports everything but `host_blocks`.
+  void export_snapshot(proto::Snapshot& snapshot, const LeaseEncoding& encoding) const;
+  /// Returns a Snapshot with one of kParallelPartCount parts of `host_blocks`.
+  std::string encode_host_blocks(const LeaseEncoding& encoding, std::size_t part_index) const;
 
   /// The iteration order is unspecified.
   const AddressMap& get_addresses() const { return addresses_; }
@@ -125,7 +152,7 @@ class LeaseMap {
   const HostBlock* find_host_block(HostId host_id, LeaseId lease_id) const;
   LeaseOwners get_owners(const HostBlock& block) const;
   LeaseOwners get_owners(const Block& block) const;
-  bool has_slices() const { return !slice_owners_.empty(); }
+  bool has_slices() const { return !slice_owners_.is_empty(); }
   std::vector<BlockKey> list_leased_blocks(HostId host_id) const;
   /// Returns the blocks that are fencing or quarantined.
   std::vector<BlockKey> list_revoked_blocks() const;
@@ -173,14 +200,17 @@ class LeaseMap {
   void set_block_state(const BlockPosition& position, BlockState state);
   Status occupy_block(BlockKey key, const LeaseTerms& terms, BlockState state);
   void update_host_index(const Block& block, BlockState state);
-  void export_owners(std::span<const HostBlock> blocks, proto::HostBlocksSnapshot& output) const;
   Status import_address(const proto::AddressSnapshot& snapshot);
-  Status import_host_blocks(const proto::HostBlocksSnapshot& snapshot, std::uint64_t next_lease_id);
+  /// Occupies the blocks of `hosts` in one of kParallelPartCount disjoint sets of addresses,
+  /// without updating the totals. Returns their digest.
+  Result<std::uint64_t> import_blocks(std::span<const DecodedHostBlocks> hosts,
+                                      std::size_t part_index);
+  Status import_host_index(DecodedHostBlocks& host, std::uint64_t next_lease_id);
 
   AddressMap addresses_;
   ProbationSet probations_;
-  boost::unordered_flat_map<HostId, std::vector<HostBlock>> host_blocks_;
-  boost::unordered_flat_map<LeaseId, LeaseOwners> slice_owners_;
+  boost::unordered_flat_map<HostId, CopyOnWrite<std::vector<HostBlock>>> host_blocks_;
+  ShardedMap<LeaseId, LeaseOwners> slice_owners_;
   /// Has no zero counts.
   std::map<Ipv4Address, std::uint32_t> revoked_counts_;
   std::size_t revoked_count_ = 0;

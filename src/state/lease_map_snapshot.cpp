@@ -1,24 +1,22 @@
 #include <algorithm>
 
 #include "state/lease_map.h"
+#include "state/snapshot_parts.h"
 
 namespace blocknat {
 namespace {
 
-void export_host_blocks(HostId host_id, std::span<const HostBlock> blocks,
-                        proto::HostBlocksSnapshot& output) {
-  const int block_count = static_cast<int>(blocks.size());
-  output.set_host_id(host_id.get_value());
-  output.mutable_lease_ids()->Resize(block_count, 0);
-  output.mutable_block_keys()->Resize(block_count, 0);
-  std::string& states = *output.mutable_states();
-  states.resize(block_count);
-  for (int index = 0; index < block_count; ++index) {
-    output.set_lease_ids(index, blocks[index].lease_id.get_value());
-    output.set_block_keys(index, blocks[index].key.to_integer());
-    states[index] = static_cast<char>(blocks[index].state);
-    if (blocks[index].is_reissued) {
-      output.add_reissued_lease_ids(blocks[index].lease_id.get_value());
+/// Calls `visit(address, host_id, run)` for each run of a host's blocks on one address of the part.
+void visit_runs(std::span<const DecodedHostBlocks> hosts, std::size_t part_index,
+                const auto& visit) {
+  for (const DecodedHostBlocks& host : hosts) {
+    for (auto first = host.blocks.begin(), end = first; first != host.blocks.end(); first = end) {
+      const Ipv4Address address = first->key.address;
+      end = std::find_if(first, host.blocks.end(),
+                         [&](const HostBlock& block) { return block.key.address != address; });
+      if (mix_bits(address.get_value()) % kParallelPartCount == part_index) {
+        visit(address, host.host_id, std::span(first, end));
+      }
     }
   }
 }
@@ -33,14 +31,38 @@ std::string encode_unowned_states(const AddressBlocks& blocks) {
 
 }  // namespace
 
-Result<LeaseMap> LeaseMap::import_snapshot(const proto::Snapshot& snapshot) {
+Result<LeaseMap> LeaseMap::import_snapshot(const proto::Snapshot& snapshot,
+                                           std::span<const std::string_view> host_blocks,
+                                           bool includes_owners, TaskRunner& runner) {
   LeaseMap map;
   BLOCKNAT_RETURN_IF_ERROR(map.probations_.import_snapshot(snapshot));
-  for (const proto::AddressSnapshot& address : snapshot.addresses()) {
-    BLOCKNAT_RETURN_IF_ERROR(map.import_address(address));
+  std::vector<DecodedHostBlocks> hosts(host_blocks.size());
+  const auto decode_part = [&](std::size_t part_index) -> Status {
+    if (part_index == kParallelPartCount) {
+      for (const proto::AddressSnapshot& address : snapshot.addresses()) {
+        BLOCKNAT_RETURN_IF_ERROR(map.import_address(address));
+      }
+      return {};
+    }
+    for (auto [index, end] = get_part_range(hosts.size(), part_index); index < end; ++index) {
+      BLOCKNAT_ASSIGN_OR_RETURN(host, decode_host_blocks(host_blocks[index], includes_owners));
+      hosts[index] = std::move(host);
+    }
+    return {};
+  };
+  BLOCKNAT_RETURN_IF_ERROR(runner.run_fallible_parts(kParallelPartCount + 1, decode_part));
+  std::array<std::uint64_t, kParallelPartCount> digests{};
+  const auto import_part = [&](std::size_t part_index) {
+    return map.import_blocks(hosts, part_index).map([&](std::uint64_t digest) {
+      digests[part_index] = digest;
+    });
+  };
+  BLOCKNAT_RETURN_IF_ERROR(runner.run_fallible_parts(kParallelPartCount, import_part));
+  for (const std::uint64_t digest : digests) {
+    map.digest_ ^= digest;
   }
-  for (const proto::HostBlocksSnapshot& blocks : snapshot.host_blocks()) {
-    BLOCKNAT_RETURN_IF_ERROR(map.import_host_blocks(blocks, snapshot.next_lease_id()));
+  for (DecodedHostBlocks& host : hosts) {
+    BLOCKNAT_RETURN_IF_ERROR(map.import_host_index(host, snapshot.next_lease_id()));
   }
   if (map.digest_ != snapshot.lease_digest()) {
     return make_error("snapshot has lease_digest={:016x}, but its leases give {:016x}",
@@ -77,59 +99,69 @@ Status LeaseMap::import_address(const proto::AddressSnapshot& snapshot) {
   return {};
 }
 
-Status LeaseMap::import_host_blocks(const proto::HostBlocksSnapshot& snapshot,
-                                    std::uint64_t next_lease_id) {
-  const HostId host_id(snapshot.host_id());
-  const int block_count = snapshot.lease_ids_size();
-  const std::string& owner_counts = snapshot.owner_counts();
-  std::span<const std::uint64_t> vm_ids = to_span(snapshot.vm_ids());
-  if (snapshot.block_keys_size() != block_count || std::ssize(snapshot.states()) != block_count ||
-      (!owner_counts.empty() && std::ssize(owner_counts) != block_count) ||
-      host_blocks_.contains(host_id)) {
-    return make_error("snapshot has inconsistent arrays for host_id={}", snapshot.host_id());
-  }
-  if (block_count != 0) {
-    host_blocks_[host_id].reserve(block_count + block_count / 8);
-  }
-  prefetch_blocks(snapshot.block_keys());
-  std::uint64_t previous_lease_id = 0;
-  for (int index = 0; index < block_count; ++index) {
-    const BlockKey key = BlockKey::from_integer(snapshot.block_keys(index));
-    const std::uint64_t lease_id = snapshot.lease_ids(index);
-    const auto state = static_cast<BlockState>(snapshot.states()[index]);
-    const bool is_lease_valid =
-        host_id.is_valid() && previous_lease_id < lease_id && lease_id < next_lease_id;
-    const std::optional<LeaseOwners> owners = take_owners(
-        vm_ids, owner_counts.empty() ? 0 : static_cast<std::uint8_t>(owner_counts[index]));
-    if (!is_lease_valid || !owners || state == BlockState::Free ||
-        state > BlockState::Quarantined) {
-      return make_error("snapshot has an invalid lease or state for block {}:{}",
-                        to_string(key.address), key.first_port);
+Result<std::uint64_t> LeaseMap::import_blocks(std::span<const DecodedHostBlocks> hosts,
+                                              std::size_t part_index) {
+  using Run = std::span<const HostBlock>;
+  // The blocks of one address are occupied together, while its array is in the CPU cache.
+  boost::unordered_flat_map<Ipv4Address, std::vector<std::pair<HostId, Run>>> address_runs;
+  visit_runs(hosts, part_index, [&](Ipv4Address address, HostId host_id, Run run) {
+    address_runs[address].emplace_back(host_id, run);
+  });
+  std::uint64_t digest = 0;
+  for (const auto& [address, runs] : address_runs) {
+    const auto entry = addresses_.find(address);
+    if (entry == addresses_.end()) {
+      return make_error("snapshot has leases on the unassigned address {}", to_string(address));
     }
-    const bool is_reissued = std::ranges::binary_search(snapshot.reissued_lease_ids(), lease_id);
-    BLOCKNAT_RETURN_IF_ERROR(
-        occupy_block(key, {LeaseId(lease_id), host_id, *owners, is_reissued}, state));
-    previous_lease_id = lease_id;
+    AddressBlocks& blocks = entry->second;
+    std::size_t block_count = 0;
+    for (const auto& [host_id, run] : runs) {
+      __builtin_prefetch(run.data());
+      block_count += run.size();
+    }
+    blocks.blocks.reserve_blocks(block_count);
+    for (const auto& [host_id, run] : runs) {
+      for (const HostBlock& block : run) {
+        const std::optional<std::size_t> index = blocks.find_index(block.key.first_port);
+        if (!index || !blocks.blocks.is_free(*index)) {
+          return make_error("snapshot has an invalid or repeated block {}:{}", to_string(address),
+                            block.key.first_port);
+        }
+        blocks.blocks.occupy_block(*index, {block.lease_id, host_id, block.state});
+        --blocks.free_count;
+        if (blocks.probation_count != 0 && needs_probation(block.key, blocks.block_size)) {
+          --blocks.probation_count;
+        }
+        if (block.state == BlockState::Leased) {
+          digest ^= compute_lease_hash(block.key, block.lease_id, host_id);
+        }
+      }
+    }
   }
+  return digest;
+}
+
+Status LeaseMap::import_host_index(DecodedHostBlocks& host, std::uint64_t next_lease_id) {
+  if (host.blocks.empty()) {
+    return {};
+  }
+  if (host.blocks.back().lease_id.get_value() >= next_lease_id ||
+      host_blocks_.contains(host.host_id)) {
+    return make_error("snapshot repeats host_id={}, or has a lease ID from next_lease_id={} on",
+                      host.host_id.get_value(), next_lease_id);
+  }
+  leased_count_ += host.blocks.size() - host.revoked_keys.size();
+  for (const BlockKey key : host.revoked_keys) {
+    add_to_totals(*find_position(key));
+  }
+  for (const auto& [lease_id, owners] : host.slice_owners) {
+    slice_owners_.set_value(lease_id, owners);
+  }
+  host_blocks_.emplace(host.host_id, CopyOnWrite(std::move(host.blocks)));
   return {};
 }
 
-void LeaseMap::export_owners(std::span<const HostBlock> blocks,
-                             proto::HostBlocksSnapshot& output) const {
-  std::string owner_counts;
-  output.mutable_vm_ids()->Reserve(static_cast<int>(blocks.size()));
-  for (const HostBlock& block : blocks) {
-    const LeaseOwners owners = get_owners(block);
-    owner_counts.push_back(static_cast<char>(owners.size()));
-    append_owners(owners, *output.mutable_vm_ids());
-  }
-  if (!output.vm_ids().empty()) {
-    output.set_owner_counts(std::move(owner_counts));
-  }
-}
-
-void LeaseMap::export_snapshot(proto::Snapshot& snapshot, bool includes_owners,
-                               bool includes_release_order) const {
+void LeaseMap::export_snapshot(proto::Snapshot& snapshot, const LeaseEncoding& encoding) const {
   snapshot.set_lease_digest(digest_);
   probations_.export_snapshot(snapshot);
   for (const auto& [address, blocks] : addresses_) {
@@ -143,17 +175,21 @@ void LeaseMap::export_snapshot(proto::Snapshot& snapshot, bool includes_owners,
     if (unowned_count_ != 0 || (blocks.has_moved_quarantine && revoked_counts_.contains(address))) {
       output.set_unowned_states(encode_unowned_states(blocks));
     }
-    if (includes_release_order) {
+    if (encoding.includes_release_order) {
       output.set_release_order(blocks.blocks.export_release_order());
     }
   }
+}
+
+std::string LeaseMap::encode_host_blocks(const LeaseEncoding& encoding,
+                                         std::size_t part_index) const {
+  std::string bytes;
   for (const auto& [host_id, blocks] : host_blocks_) {
-    proto::HostBlocksSnapshot& output = *snapshot.add_host_blocks();
-    export_host_blocks(host_id, blocks, output);
-    if (includes_owners) {
-      export_owners(blocks, output);
+    if (host_id.get_value() % kParallelPartCount == part_index) {
+      append_host_blocks(*this, host_id, encoding, bytes);
     }
   }
+  return bytes;
 }
 
 }  // namespace blocknat

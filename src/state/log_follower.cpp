@@ -11,9 +11,14 @@ constexpr std::uint64_t kMaxHoldsPerReport = 2048;
 
 }  // namespace
 
-Result<bool> LogFollower::apply_snapshot(std::string_view encoded_snapshot, StateChanges& changes) {
-  BLOCKNAT_ASSIGN_OR_RETURN(state,
-                            ClusterState::decode_snapshot(encoded_snapshot, StateScope::Border));
+Result<bool> LogFollower::apply_snapshot(std::string_view encoded_snapshot, StateChanges& changes,
+                                         TaskRunner& runner) {
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      state, ClusterState::decode_snapshot(encoded_snapshot, StateScope::Border, runner));
+  return replace_state(std::move(state), changes);
+}
+
+bool LogFollower::replace_state(ClusterState state, StateChanges& changes) {
   if (!get_revision().is_before(state.get_revision())) {
     return false;
   }

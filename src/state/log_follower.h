@@ -17,7 +17,10 @@ class LogFollower {
 
   /// Replaces the state if the snapshot's revision is later, which includes a new epoch that
   /// forked before the current revision (S4). Returns whether it did. An error changes nothing.
-  Result<bool> apply_snapshot(std::string_view encoded_snapshot, StateChanges& changes);
+  Result<bool> apply_snapshot(std::string_view encoded_snapshot, StateChanges& changes,
+                              TaskRunner& runner = TaskRunner::get_inline_runner());
+  /// Like apply_snapshot, for one that is already decoded.
+  bool replace_state(ClusterState state, StateChanges& changes);
 
   /// Applies the entry if it is the successor of the current revision, and returns whether it
   /// did. An error changes nothing, unless the successor has an invalid record: the state is then

@@ -76,7 +76,7 @@ Status LongHoldLedger::import_snapshot(const proto::Snapshot& snapshot) {
   BLOCKNAT_ASSIGN_OR_RETURN(holds, decode_long_holds(input.holds(), input.clock_ms()));
   clock_ = static_cast<std::int64_t>(input.clock_ms()) * 1ms;
   for (const LongHold& hold : holds) {
-    holds_.restore_hold(hold);
+    holds_.get_mutable().restore_hold(hold);
   }
   for (const proto::LongHoldBatchId& batch : input.batch_ids()) {
     batch_ids_[HostId(batch.host_id())] = batch.batch_id();
@@ -85,7 +85,7 @@ Status LongHoldLedger::import_snapshot(const proto::Snapshot& snapshot) {
 }
 
 void LongHoldLedger::export_snapshot(proto::Snapshot& snapshot) const {
-  if (clock_ == 0s && holds_.is_empty() && batch_ids_.empty()) {
+  if (clock_ == 0s && holds_->is_empty() && batch_ids_.empty()) {
     return;
   }
   proto::LongHoldSnapshot& output = *snapshot.mutable_long_holds();
@@ -99,7 +99,7 @@ void LongHoldLedger::export_snapshot(proto::Snapshot& snapshot) const {
 }
 
 void LongHoldLedger::export_holds(LongHoldMessages& messages) const {
-  for (const LongHold& hold : holds_.list_holds()) {
+  for (const LongHold& hold : holds_->list_holds()) {
     append_long_hold(hold, clock_, messages);
   }
 }
@@ -112,16 +112,20 @@ Status LongHoldLedger::apply_record(const proto::LongHoldRecord& record) {
   }
   BLOCKNAT_RETURN_IF_ERROR(decode_long_holds(record.holds(), record.clock_ms()));
   clock_ = std::max<Duration>(clock_, static_cast<std::int64_t>(record.clock_ms()) * 1ms);
-  holds_.remove_expired_holds(clock_);
+  if (holds_->get_first_end_time() <= clock_) {
+    holds_.get_mutable().remove_expired_holds(clock_);
+  }
   return {};
 }
 
 Status LongHoldLedger::add_holds(const LongHoldMessages& messages, std::uint64_t clock_ms) {
   BLOCKNAT_ASSIGN_OR_RETURN(holds, decode_long_holds(messages, clock_ms));
   for (const LongHold& hold : holds) {
-    const bool is_full = holds_.get_hold_count() >= kMaxRegionHoldCount &&
-                         holds_.get_hold_count(hold.group_endpoint.address) >= kMaxAddressHoldCount;
-    holds_.add_hold(hold, is_full ? LongHoldSet::kMinHoldLimit : LongHoldSet::kMaxHoldsPerGroup);
+    const bool is_full =
+        holds_->get_hold_count() >= kMaxRegionHoldCount &&
+        holds_->get_hold_count(hold.group_endpoint.address) >= kMaxAddressHoldCount;
+    holds_.get_mutable().add_hold(
+        hold, is_full ? LongHoldSet::kMinHoldLimit : LongHoldSet::kMaxHoldsPerGroup);
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/copy_on_write.h"
 #include "base/ids.h"
 #include "base/long_hold_set.h"
 #include "base/result.h"
@@ -39,13 +40,13 @@ class LongHoldLedger {
   void export_holds(LongHoldMessages& messages) const;
   void forget_host(HostId host_id) { batch_ids_.erase(host_id); }
 
-  const LongHoldSet& get_holds() const { return holds_; }
+  const LongHoldSet& get_holds() const { return *holds_; }
   Duration get_clock() const { return clock_; }
   /// Returns the ID of the host's last committed batch, or 0.
   std::uint64_t get_batch_id(HostId host_id) const;
 
  private:
-  LongHoldSet holds_;
+  CopyOnWrite<LongHoldSet> holds_;
   Duration clock_{};
   boost::unordered_flat_map<HostId, std::uint64_t> batch_ids_;
 };

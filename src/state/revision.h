@@ -15,7 +15,8 @@ inline constexpr std::uint32_t kLogFormatVersion = 1;
 /// The version of a controller's Snapshot once leases have owners. A 0.1.0 controller, which would
 /// discard them, refuses it. A border may discard them, so its input keeps version 1.
 inline constexpr std::uint32_t kOwnersFormatVersion = 2;
-/// Likewise with Feature::LongHolds, for a controller of release 0.2.0.
+/// The version of every Snapshot with Feature::LongHolds, which no controller or border of release
+/// 0.2.0 has. It adds the long holds and HostBlocksSnapshot.packed_blocks.
 inline constexpr std::uint32_t kLongHoldsFormatVersion = 3;
 
 /// Fails unless this release can read `snapshot`.

@@ -15,11 +15,14 @@ struct TestBorder final : BorderOutputs {
     gossip_queue.emplace_back(peer_name, message);
   }
   void write_state(StateWrite write) override { pending_write = std::move(write); }
+  TaskRunner& get_task_runner() override { return *task_runner; }
   void mirror_forwarding(bool is_forwarding) override { is_mirror_forwarding = is_forwarding; }
 
   /// Null while the process is down.
   std::unique_ptr<BorderCore> core;
   std::string disk;
+  /// Takes effect at the next start.
+  TaskRunner* task_runner = &TaskRunner::get_inline_runner();
   /// See BorderConfig.
   Ipv4Address underlay_address;
   std::optional<StateWrite> pending_write;
@@ -53,10 +56,10 @@ class BorderTier {
     border.pending_write.reset();
     border.last_report.Clear();
     border.is_mirror_forwarding = false;
-    border.core =
-        std::make_unique<BorderCore>(BorderConfig{get_border_name(index), ++last_boot_id_,
-                                                  kPermitDuration, border.underlay_address},
-                                     border.disk, border, time);
+    border.core = std::make_unique<BorderCore>(
+        BorderConfig{get_border_name(index), ++last_boot_id_, kPermitDuration,
+                     border.underlay_address, /*snapshot_chunk_bytes=*/64},
+        border.disk, border, time);
   }
 
   void restart_all_borders() {
@@ -109,7 +112,7 @@ class BorderTier {
     }
     if (const auto write = std::exchange(border.pending_write, std::nullopt)) {
       if (border.is_disk_working) {
-        border.disk = (write->replaces_file ? "" : border.disk) + write->bytes;
+        border.disk = (write->replaces_file ? "" : border.disk) + write->encode_bytes();
       }
       core.handle_write_completion(border.is_disk_working, time);
     }

@@ -204,7 +204,13 @@ TEST(BorderSnapshotTest, LeaderSendsTheFullStateToAnUpgradedBorderUntilItHasIt) 
   TestRegion region;
   region.run_for(1s);
   TestBorder& border = region.borders[0];
-  EXPECT_EQ(border.follower.get_state().get_resources().get_vms().size(), 4);
+  EXPECT_EQ(ClusterState::decode_snapshot(border.follower.get_state().encode_border_snapshot(),
+                                          StateScope::Full)
+                .value()
+                .get_resources()
+                .get_vms()
+                .size(),
+            4);
   const auto count_snapshots = [&] {
     return region.get_leader().get_statistics().border_snapshot_count;
   };

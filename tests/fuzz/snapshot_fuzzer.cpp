@@ -11,5 +11,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* bytes, std::size_t siz
     const auto copy = ClusterState::decode_snapshot(state->encode_snapshot(kScope), kScope);
     BLOCKNAT_CHECK(copy && copy->get_leases().get_digest() == state->get_leases().get_digest());
   }
+  if (const auto state =
+          ClusterState::decode_snapshot({data, size}, blocknat::StateScope::Border)) {
+    BLOCKNAT_CHECK(
+        ClusterState::decode_snapshot(state->encode_border_snapshot(), blocknat::StateScope::Border)
+            .has_value());
+  }
   return 0;
 }

@@ -255,6 +255,90 @@ TEST_F(ClusterStateTest, ReissuesOnlyAQuarantinedBlockToItsOwner) {
   EXPECT_TRUE(state_.get_leases().get_host_blocks(HostId(1)).front().is_reissued);
 }
 
+TEST_F(ClusterStateTest, PackedSnapshotKeepsOwnersStatesAndReissues) {
+  proto::LogRecord record;
+  record.mutable_takeover()->set_enabled_features(to_mask(Feature::VmLeases) |
+                                                  to_mask(Feature::LongHolds));
+  commit_record(record);
+  const std::vector<LeaseOwners> owners{
+      {VmId(UINT64_MAX)}, {}, {VmId(7), VmId(), VmId(1), VmId(7)}, {VmId(3)}};
+  for (std::size_t index = 0; index < 12; ++index) {
+    record = make_grant(1 + index % 3, make_key(index * 5 % 12));
+    append_owners(owners[index % 4], *record.mutable_grant()->mutable_vm_ids());
+    commit_record(record);
+  }
+  commit_record(make_registration(2, false));
+  commit_record(make_registration(3, true));
+  record.mutable_grant()->set_reissued(true);
+  commit_record(record);
+  const auto describe_leases = [](const LeaseMap& leases) {
+    std::vector<std::tuple<HostId, LeaseId, BlockKey, BlockState, bool, LeaseOwners>> rows;
+    for (const Block& block : leases.find_address(kAddress)->blocks) {
+      if (const HostBlock* entry = leases.find_host_block(block.host_id, block.lease_id)) {
+        rows.emplace_back(block.host_id, block.lease_id, entry->key, block.state,
+                          entry->is_reissued, leases.get_owners(block));
+      }
+    }
+    return std::tuple(rows, leases.get_leased_count(), leases.get_fencing_count(),
+                      leases.list_revoked_blocks(), leases.find_address(kAddress)->free_count);
+  };
+  const auto expected_leases = describe_leases(state_.get_leases());
+
+  reload_snapshot();
+
+  EXPECT_EQ(describe_leases(state_.get_leases()), expected_leases);
+  proto::Snapshot snapshot;
+  ASSERT_TRUE(snapshot.ParseFromString(state_.encode_border_snapshot()));
+  EXPECT_EQ(snapshot.format_version(), 3);
+  snapshot.mutable_host_blocks(0)->mutable_packed_blocks()->pop_back();
+  EXPECT_FALSE(ClusterState::decode_snapshot(snapshot.SerializeAsString(), StateScope::Full));
+}
+
+TEST_F(ClusterStateTest, CopyKeepsItsLeasesWhileTheOriginalChanges) {
+  commit_record(make_grant(1, make_key(0)));
+  const ClusterState copy = state_;
+  const std::string expected_snapshot = copy.encode_snapshot(StateScope::Full, true);
+  EXPECT_EQ(copy.get_leases().find_block(make_key(0)), state_.get_leases().find_block(make_key(0)));
+
+  commit_record(make_grant(1, make_key(1)));
+  commit_record(make_registration(1, true));
+
+  EXPECT_EQ(copy.encode_snapshot(StateScope::Full, true), expected_snapshot);
+}
+
+TEST_F(ClusterStateTest, BorderReturnsEveryVmChangeWithoutAVmTable) {
+  Random random(1);
+  std::uint64_t last_uid = 0;
+  const auto change_vms = [&] {
+    proto::LogRecord record;
+    for (int count = 0; count < 5000; ++count) {
+      proto::ResourceChange& change = *record.mutable_resource_changes()->add_changes();
+      const std::string name = fmt::format("vm-{}", random.draw_below(6000));
+      if (random.draw_bool(0.7)) {
+        change.mutable_vm()->set_name(name);
+        change.mutable_vm()->set_uid(++last_uid);
+      } else {
+        change.mutable_deletion()->set_kind(proto::RESOURCE_KIND_VM);
+        change.mutable_deletion()->set_name(name);
+      }
+    }
+    commit_record(record);
+  };
+  change_vms();
+  LogFollower border;
+  StateChanges changes;
+  ASSERT_TRUE(border.apply_snapshot(state_.encode_border_snapshot(), changes).value());
+
+  change_vms();
+  ASSERT_TRUE(border.apply_entry(entries_.back(), changes).value());
+
+  EXPECT_TRUE(border.get_state().get_resources().get_vms().empty());
+  const auto recovered =
+      ClusterState::decode_snapshot(border.get_state().encode_border_snapshot(), StateScope::Full);
+  EXPECT_EQ(recovered.value().get_resources().export_snapshot().SerializeAsString(),
+            state_.get_resources().export_snapshot().SerializeAsString());
+}
+
 TEST(BlockArrayTest, KeepsTheReleaseOrderThroughOverflowAndExport) {
   Random random(1);
   BlockArray blocks(8);

@@ -14,7 +14,7 @@ constexpr Ipv4Address kRemovedAddress{203, 0, 113, 3};
 ClusterState build_state(const std::vector<std::string>& names, const LeaseMap& leases = {}) {
   proto::Snapshot snapshot;
   snapshot.set_format_version(kLogFormatVersion);
-  leases.export_snapshot(snapshot, /*includes_owners=*/true, /*includes_release_order=*/false);
+  leases.export_snapshot(snapshot, {});
   proto::ResourceSnapshot& resources = *snapshot.mutable_resources();
   for (const std::string& name : names) {
     proto::Border& border = *resources.add_borders();

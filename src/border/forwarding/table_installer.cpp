@@ -47,21 +47,15 @@ std::bitset<65536> compute_reserved_prefixes() {
 
 }  // namespace
 
-void TableInstaller::install_changes(const ClusterState& state, const StateChanges& changes) {
+void TableInstaller::install_changes(const ClusterState& state, const StateChanges& changes,
+                                     TaskRunner& runner) {
   record_revocations(state, changes);
   const LeaseMap& leases = state.get_leases();
   if (changes.reloaded || changes.host_declarations_changed) {
     host_underlays_ = decltype(host_underlays_)(list_host_underlays(state));
   }
   if (changes.reloaded) {
-    for (const Ipv4Address address : table_->addresses.get_keys()) {
-      if (leases.find_address(address) == nullptr) {
-        install_address(state, address);
-      }
-    }
-    for (const auto& [address, blocks] : leases.get_addresses()) {
-      install_address(state, address);
-    }
+    install_all_addresses(state, runner);
   }
   for (const Ipv4Address address : changes.addresses) {
     install_address(state, address);
@@ -159,31 +153,64 @@ void TableInstaller::rebuild_index(const ClusterState& state) {
   table_ = std::move(table);
 }
 
+void TableInstaller::install_all_addresses(const ClusterState& state, TaskRunner& runner) {
+  const LeaseMap& leases = state.get_leases();
+  for (const Ipv4Address address : table_->addresses.get_keys()) {
+    remove_unfit_slots(address, leases.find_address(address));
+  }
+  std::vector<std::pair<const AddressBlocks*, std::shared_ptr<SlotArray>*>> addresses;
+  for (const auto& [address, blocks] : leases.get_addresses()) {
+    addresses.emplace_back(&blocks, &slot_arrays_[address]);
+  }
+  std::array<Totals, kParallelPartCount> differences;
+  runner.run_in_parallel(kParallelPartCount, [&](std::size_t part_index) {
+    Totals difference;
+    for (auto [index, end] = get_part_range(addresses.size(), part_index); index < end; ++index) {
+      install_slots(*addresses[index].first, *addresses[index].second, difference);
+    }
+    differences[part_index] = difference;
+  });
+  for (const Totals& difference : differences) {
+    totals_.digest ^= difference.digest;
+    totals_.lease_count += difference.lease_count;
+  }
+}
+
 std::size_t TableInstaller::install_address(const ClusterState& state, Ipv4Address address) {
   const AddressBlocks* blocks = state.get_leases().find_address(address);
+  remove_unfit_slots(address, blocks);
+  return blocks == nullptr ? 0 : install_slots(*blocks, slot_arrays_[address], totals_);
+}
+
+void TableInstaller::remove_unfit_slots(Ipv4Address address, const AddressBlocks* blocks) {
   const auto existing = slot_arrays_.find(address);
-  if (existing != slot_arrays_.end() &&
-      (blocks == nullptr || blocks->blocks.size() != existing->second->size())) {
-    // Workers can still reach these slots through the previous index.
-    SlotArray& slots = *existing->second;
-    for (std::size_t index = 0; index < slots.size(); ++index) {
-      install_route(slots[index], get_block_key(address, get_block_size(slots), index), {});
-    }
-    slot_arrays_.erase(existing);
+  if (existing == slot_arrays_.end() ||
+      (blocks != nullptr && blocks->blocks.size() == existing->second->size())) {
+    return;
   }
-  if (blocks == nullptr) {
-    return 0;
+  // Workers can still reach these slots through the previous index.
+  SlotArray& slots = *existing->second;
+  for (std::size_t index = 0; index < slots.size(); ++index) {
+    install_route(slots[index], get_block_key(address, get_block_size(slots), index), {}, totals_);
   }
-  std::shared_ptr<SlotArray>& slots = slot_arrays_[address];
-  if (slots == nullptr) {
-    slots = make_slot_array(blocks->blocks.size());
+  slot_arrays_.erase(existing);
+}
+
+std::size_t TableInstaller::install_slots(const AddressBlocks& blocks,
+                                          std::shared_ptr<SlotArray>& slots, Totals& totals) const {
+  const bool is_new = slots == nullptr;
+  if (is_new) {
+    slots = make_slot_array(blocks.blocks.size());
   }
   std::size_t changed_count = 0;
-  for (std::size_t index = 0; index < slots->size(); ++index) {
-    if (install_route((*slots)[index], blocks->get_key(index),
-                      make_route(host_underlays_, blocks->blocks[index]))) {
+  std::size_t index = 0;
+  for (const Block& block : blocks.blocks) {
+    if ((!is_new || block.state != BlockState::Free) &&
+        install_route((*slots)[index], blocks.get_key(index), make_route(host_underlays_, block),
+                      totals)) {
       ++changed_count;
     }
+    ++index;
   }
   return changed_count;
 }
@@ -191,33 +218,33 @@ std::size_t TableInstaller::install_address(const ClusterState& state, Ipv4Addre
 void TableInstaller::install_block(const ClusterState& state, BlockKey key) {
   if (const Block* block = state.get_leases().find_block(key)) {
     install_route(*table_->find_slot({key.address, key.first_port}), key,
-                  make_route(host_underlays_, *block));
+                  make_route(host_underlays_, *block), totals_);
   }
 }
 
-bool TableInstaller::install_route(BlockSlot& slot, BlockKey key, const BlockRoute& route) {
+bool TableInstaller::install_route(BlockSlot& slot, BlockKey key, const BlockRoute& route,
+                                   Totals& totals) {
   const BlockRoute previous = slot.load_route();
   if (previous == route) {
     return false;
   }
   if (previous.lease_id.is_valid()) {
-    digest_ ^= compute_lease_hash(key, previous.lease_id, previous.host_id);
-    --lease_count_;
+    totals.digest ^= compute_lease_hash(key, previous.lease_id, previous.host_id);
+    --totals.lease_count;
   }
   slot.store_route(route);
   if (route.lease_id.is_valid()) {
-    digest_ ^= compute_lease_hash(key, route.lease_id, route.host_id);
-    ++lease_count_;
+    totals.digest ^= compute_lease_hash(key, route.lease_id, route.host_id);
+    ++totals.lease_count;
   }
   return true;
 }
 
 void TableInstaller::recompute_totals() {
   const std::vector<InstalledLease> leases = list_leases();
-  lease_count_ = leases.size();
-  digest_ = 0;
+  totals_ = {.lease_count = leases.size()};
   for (const InstalledLease& lease : leases) {
-    digest_ ^= compute_lease_hash(lease.key, lease.lease_id, lease.host_id);
+    totals_.digest ^= compute_lease_hash(lease.key, lease.lease_id, lease.host_id);
   }
 }
 

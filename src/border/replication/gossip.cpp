@@ -19,17 +19,6 @@ constexpr std::size_t kMaxPeerCount = 1024;
 /// Keeps a malformed token from overflowing a Duration.
 constexpr std::uint64_t kMaxReceptionAgeUs = 24h / 1us;
 
-void attach_log(const Replica& replica, Peer& peer, MonotonicTime current_time,
-                proto::GossipMessage& message) {
-  for (const std::string_view entry : replica.get_recent_log().list_entries_after(peer.revision)) {
-    message.add_entries(std::string(entry));
-  }
-  if (message.entries().empty() && current_time >= peer.next_snapshot_time) {
-    message.set_snapshot(replica.get_state().encode_border_snapshot());
-    peer.next_snapshot_time = current_time + kSnapshotInterval;
-  }
-}
-
 }  // namespace
 
 void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessage& message,
@@ -56,6 +45,8 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   peer.is_preferred = message.preferred();
   peer.is_partially_connected = message.partially_connected();
   peer.requests_log = message.requests_log();
+  peer.snapshot_cursor.record_progress(
+      message.has_snapshot_progress() ? &message.snapshot_progress() : nullptr, current_time);
   peer.reach_percent = message.reach_percent();
   if (peer.reach_percent >= peer.peak_reach_percent ||
       current_time >= peer.peak_reach_time + kPeakReachLifetime) {
@@ -84,20 +75,34 @@ void Gossip::handle_message(std::string_view peer_name, const proto::GossipMessa
   }
 }
 
-void Gossip::send_messages(const Replica& replica, LocalStatus status, MonotonicTime current_time,
-                           BorderOutputs& outputs) {
+void Gossip::send_messages(const Replica& replica, const SnapshotLoader& loader, LocalStatus status,
+                           MonotonicTime current_time, BorderOutputs& outputs) {
   update_peer_set(replica.get_state(), current_time);
   const bool has_new_status = std::exchange(status_, status) != status;
   const bool has_new_revision =
       std::exchange(revision_, replica.get_revision()) != replica.get_revision();
-  const std::string previous_source =
-      std::exchange(log_source_, select_log_source(revision_, current_time));
+  snapshots_.update_snapshot(current_time);
+  const proto::SnapshotProgress progress = loader.get_progress(current_time);
+  const bool has_new_progress =
+      std::exchange(received_snapshot_bytes_, progress.received_bytes()) !=
+      progress.received_bytes();
+  std::string source = select_log_source(revision_, current_time);
+  // One snapshot suffices. The name of a controller is empty.
+  if (const auto sender = loader.get_receiver().find_sender(current_time)) {
+    source = *sender;
+  } else if (loader.is_loading()) {
+    source = log_source_;
+  }
+  const std::string previous_source = std::exchange(log_source_, std::move(source));
   for (auto& [name, peer] : peers_) {
     const bool is_source = name == log_source_;
     const bool needs_log =
         peer.requests_log && peer.is_alive(current_time) && peer.revision.is_before(revision_);
-    if (current_time < peer.next_send_time && !has_new_status &&
-        !(has_new_revision && (is_source || needs_log)) && is_source == (name == previous_source)) {
+    std::optional<proto::SnapshotChunk> chunk =
+        needs_log ? take_chunk(replica, peer, current_time) : std::nullopt;
+    if (current_time < peer.next_send_time && !has_new_status && !chunk &&
+        !(has_new_progress && is_source) && !(has_new_revision && (is_source || needs_log)) &&
+        is_source == (name == previous_source)) {
       continue;
     }
     proto::GossipMessage message = build_status(replica);
@@ -105,7 +110,12 @@ void Gossip::send_messages(const Replica& replica, LocalStatus status, Monotonic
     message.set_requests_log(is_source);
     message.set_permit_token(clock_.encode_time(current_time));
     message.set_recipient_permit_token(status.is_caught_up ? peer.permit_token : 0);
-    if (needs_log) {
+    if (is_source) {
+      *message.mutable_snapshot_progress() = progress;
+    }
+    if (chunk) {
+      *message.mutable_snapshot_chunk() = std::move(*chunk);
+    } else if (needs_log && !peer.snapshot_cursor.recipient.is_loading()) {
       attach_log(replica, peer, current_time, message);
     }
     outputs.send_gossip(name, message);
@@ -113,6 +123,46 @@ void Gossip::send_messages(const Replica& replica, LocalStatus status, Monotonic
                            peer.is_alive(current_time) && !is_source && !peer.requests_log;
     peer.next_send_time = current_time + (is_steady ? kSteadyInterval : kCatchUpInterval);
   }
+}
+
+std::optional<proto::SnapshotChunk> Gossip::take_chunk(const Replica& replica, Peer& peer,
+                                                       MonotonicTime current_time) {
+  if (!peer.snapshot_cursor.accepts_chunks ||
+      replica.get_recent_log().has_entries_after(peer.revision) ||
+      snapshots_.is_recipient_busy(peer.snapshot_cursor) ||
+      !prepare_snapshot(replica, peer, current_time)) {
+    return std::nullopt;
+  }
+  return snapshots_.take_chunk(peer.snapshot_cursor, current_time);
+}
+
+void Gossip::attach_log(const Replica& replica, Peer& peer, MonotonicTime current_time,
+                        proto::GossipMessage& message) {
+  for (const std::string_view entry : replica.get_recent_log().list_entries_after(peer.revision)) {
+    message.add_entries(std::string(entry));
+  }
+  if (!message.entries().empty() || peer.snapshot_cursor.accepts_chunks ||
+      current_time < peer.next_snapshot_time || !prepare_snapshot(replica, peer, current_time)) {
+    return;
+  }
+  if (const std::string* snapshot = snapshots_.find_whole_snapshot(current_time)) {
+    message.set_snapshot(*snapshot);
+    peer.next_snapshot_time =
+        current_time + kSnapshotInterval + estimate_whole_transfer_time(snapshot->size());
+  }
+}
+
+bool Gossip::prepare_snapshot(const Replica& replica, const Peer& peer,
+                              MonotonicTime current_time) {
+  const auto is_usable = [&](const std::optional<Revision>& revision) {
+    return revision && peer.revision.is_before(*revision) &&
+           (revision == replica.get_revision() ||
+            replica.get_recent_log().has_entries_after(*revision));
+  };
+  if (!is_usable(snapshots_.get_revision())) {
+    snapshots_.start_encoding(replica.get_state(), current_time);
+  }
+  return is_usable(snapshots_.get_revision());
 }
 
 const Peer* Gossip::find_live_peer(std::string_view name, MonotonicTime current_time) const {

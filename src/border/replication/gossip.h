@@ -7,6 +7,7 @@
 #include "border/replication/outputs.h"
 #include "border/replication/peer.h"
 #include "border/replication/replica.h"
+#include "border/replication/snapshot_loader.h"
 #include "border/replication/token_clock.h"
 
 namespace blocknat::border {
@@ -27,16 +28,19 @@ class Gossip {
     bool operator==(const LocalStatus&) const = default;
   };
 
-  Gossip(std::string border_name, std::uint64_t boot_id, TokenClock clock)
-      : border_name_(std::move(border_name)), boot_id_(boot_id), clock_(clock) {}
+  Gossip(std::string border_name, std::uint64_t boot_id, TokenClock clock, SnapshotSender snapshots)
+      : border_name_(std::move(border_name)),
+        boot_id_(boot_id),
+        clock_(clock),
+        snapshots_(std::move(snapshots)) {}
 
   /// Records the status in `message`. The caller applies its snapshot and entries.
   void handle_message(std::string_view peer_name, const proto::GossipMessage& message,
                       MonotonicTime current_time);
 
   /// Sends the messages that are due. Called after every input and at least every 50 ms.
-  void send_messages(const Replica& replica, LocalStatus status, MonotonicTime current_time,
-                     BorderOutputs& outputs);
+  void send_messages(const Replica& replica, const SnapshotLoader& loader, LocalStatus status,
+                     MonotonicTime current_time, BorderOutputs& outputs);
 
   /// These set a value for the following messages, without making one due.
   void set_reach_percent(std::uint32_t reach_percent) { reach_percent_ = reach_percent; }
@@ -55,11 +59,20 @@ class Gossip {
   void update_peer_set(const ClusterState& state, MonotonicTime current_time);
   /// Returns the peer from which to request the log, or an empty string.
   std::string select_log_source(const Revision& applied, MonotonicTime current_time);
+  /// Returns the next chunk for `peer`, if it needs a snapshot and one is due.
+  std::optional<proto::SnapshotChunk> take_chunk(const Replica& replica, Peer& peer,
+                                                 MonotonicTime current_time);
+  /// Adds the entries that `peer` lacks, or a whole snapshot if it takes no chunks.
+  void attach_log(const Replica& replica, Peer& peer, MonotonicTime current_time,
+                  proto::GossipMessage& message);
+  /// Returns whether the shared snapshot is usable for `peer`, and starts a new one if necessary.
+  bool prepare_snapshot(const Replica& replica, const Peer& peer, MonotonicTime current_time);
   proto::GossipMessage build_status(const Replica& replica);
 
   std::string border_name_;
   std::uint64_t boot_id_;
   TokenClock clock_;
+  SnapshotSender snapshots_;
   std::uint64_t sequence_ = 0;
   std::uint32_t reach_percent_ = 0;
   Revision agent_revision_;
@@ -73,6 +86,7 @@ class Gossip {
   LocalStatus status_;
   Revision revision_;
   std::string log_source_;
+  std::uint64_t received_snapshot_bytes_ = 0;
 };
 
 }  // namespace blocknat::border

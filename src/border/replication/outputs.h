@@ -21,6 +21,11 @@ class BorderOutputs {
   /// Starts `write`. The caller reports the result with BorderCore::handle_write_completion.
   virtual void write_state(StateWrite write) = 0;
 
+  /// Returns the same runner each time, which must outlive the core.
+  virtual TaskRunner& get_task_runner() { return TaskRunner::get_inline_runner(); }
+  /// Receives the error of a snapshot that turned out to be invalid after its message was handled.
+  virtual void report_invalid_snapshot(const Error& /*error*/) {}
+
   /// For a fast path, which must mirror the change before it returns: the next report covers it.
   virtual void mirror_changes(const ClusterState& /*state*/, const StateChanges& /*changes*/) {}
   /// For a fast path, which must forward nothing before the first call with true (S9).

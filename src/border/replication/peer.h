@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "state/revision.h"
+#include "state/snapshot_transfer.h"
 
 namespace blocknat::border {
 
@@ -47,7 +48,9 @@ struct Peer {
   std::optional<Revision> confirmed_revision;
 
   MonotonicTime next_send_time;
+  /// For a peer that takes only whole snapshots.
   MonotonicTime next_snapshot_time;
+  SnapshotCursor snapshot_cursor;
 };
 
 using PeerMap = std::map<std::string, Peer, std::less<>>;

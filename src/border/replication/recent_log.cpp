@@ -23,15 +23,20 @@ void RecentLog::clear() {
   total_size_ = 0;
 }
 
+bool RecentLog::has_entries_after(const Revision& revision) const {
+  if (entries_.empty() || revision.sequence < entries_.front().previous.sequence) {
+    return false;
+  }
+  const std::size_t index = revision.sequence - entries_.front().previous.sequence;
+  return index < entries_.size() && entries_[index].previous == revision;
+}
+
 std::vector<std::string_view> RecentLog::list_entries_after(const Revision& revision) const {
   std::vector<std::string_view> batch;
-  if (entries_.empty() || revision.sequence < entries_.front().previous.sequence) {
+  if (!has_entries_after(revision)) {
     return batch;
   }
   std::size_t index = revision.sequence - entries_.front().previous.sequence;
-  if (index >= entries_.size() || entries_[index].previous != revision) {
-    return batch;
-  }
   for (std::size_t batch_size = 0; index < entries_.size() && batch_size < kMaxBatchSize; ++index) {
     batch_size += batch.emplace_back(entries_[index].bytes).size();
   }

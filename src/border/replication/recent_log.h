@@ -19,6 +19,8 @@ class RecentLog {
   /// Returns about one megabyte of the entries that follow `revision`, or none if `revision` is
   /// the last one, has been trimmed or is on another fork.
   std::vector<std::string_view> list_entries_after(const Revision& revision) const;
+  /// Returns whether list_entries_after would return any.
+  bool has_entries_after(const Revision& revision) const;
 
  private:
   struct Entry {

@@ -5,11 +5,11 @@
 
 namespace blocknat::border {
 
-Replica::Replica(std::string_view state_file) {
+Replica::Replica(std::string_view state_file, TaskRunner& runner) {
   const StateFileContents contents = decode_state_file(state_file);
   StateChanges changes;
   follower_.set_confirmed(!contents.is_unconfirmed);
-  if (!contents.snapshot.empty() && follower_.apply_snapshot(contents.snapshot, changes)) {
+  if (!contents.snapshot.empty() && follower_.apply_snapshot(contents.snapshot, changes, runner)) {
     for (const std::string_view entry : contents.entries) {
       const Revision previous = get_revision();
       changes = {};
@@ -27,19 +27,20 @@ Replica::Replica(std::string_view state_file) {
   persister_.set_unconfirmed(!has_disk_state_ || contents.is_unconfirmed);
 }
 
-Status Replica::apply_update(std::string_view snapshot,
-                             const google::protobuf::RepeatedPtrField<std::string>& entries,
-                             StateChanges& changes) {
+void Replica::apply_state(ClusterState state, StateChanges& changes) {
   follower_.set_confirmed(!persister_.is_unconfirmed());
-  if (!snapshot.empty()) {
-    BLOCKNAT_ASSIGN_OR_RETURN(is_applied, follower_.apply_snapshot(snapshot, changes));
-    if (is_applied) {
-      recent_log_.clear();
-      persister_.require_snapshot();
-    } else if (!get_state().has_full_scope()) {
-      complete_state(snapshot);
-    }
+  if (get_revision().is_before(state.get_revision())) {
+    follower_.replace_state(std::move(state), changes);
+    recent_log_.clear();
+    persister_.require_snapshot();
+  } else if (!get_state().has_full_scope() && state.has_full_scope()) {
+    complete_state(std::move(state));
   }
+}
+
+Status Replica::apply_entries(const google::protobuf::RepeatedPtrField<std::string>& entries,
+                              StateChanges& changes) {
+  follower_.set_confirmed(!persister_.is_unconfirmed());
   for (const std::string& entry : entries) {
     const Revision previous = get_revision();
     const Result<bool> is_applied = follower_.apply_entry(entry, changes);
@@ -56,13 +57,10 @@ Status Replica::apply_update(std::string_view snapshot,
   return {};
 }
 
-void Replica::complete_state(std::string_view snapshot) {
+void Replica::complete_state(ClusterState state) {
   LogFollower follower;
   StateChanges replayed_changes;
-  if (!follower.apply_snapshot(snapshot, replayed_changes) ||
-      !follower.get_state().has_full_scope()) {
-    return;
-  }
+  follower.replace_state(std::move(state), replayed_changes);
   while (follower.get_revision() != get_revision()) {
     const auto entries = recent_log_.list_entries_after(follower.get_revision());
     const auto apply_entry = [&](std::string_view entry) {

@@ -13,13 +13,14 @@ namespace blocknat::border {
 class Replica {
  public:
   /// `state_file` is the contents of the state file, and may be empty or damaged.
-  explicit Replica(std::string_view state_file);
+  explicit Replica(std::string_view state_file,
+                   TaskRunner& runner = TaskRunner::get_inline_runner());
 
-  /// Applies whatever part of `snapshot` (may be empty) and `entries` is new, and stops at the
-  /// first invalid one.
-  Status apply_update(std::string_view snapshot,
-                      const google::protobuf::RepeatedPtrField<std::string>& entries,
-                      StateChanges& changes);
+  /// Takes over the state of a snapshot if it is later, or completes the scope of the present one.
+  void apply_state(ClusterState state, StateChanges& changes);
+  /// Applies those of `entries` that are new, and stops at the first invalid one.
+  Status apply_entries(const google::protobuf::RepeatedPtrField<std::string>& entries,
+                       StateChanges& changes);
   void promise_epoch(std::uint64_t epoch) { promised_epoch_ = std::max(promised_epoch_, epoch); }
 
   const ClusterState& get_state() const { return follower_.get_state(); }
@@ -36,9 +37,9 @@ class Replica {
   const StatePersister& get_persister() const { return persister_; }
 
  private:
-  /// Replaces the state with the same revision in StateScope::Full, if `snapshot` has that scope
+  /// Replaces the state with the same revision in StateScope::Full, if `state` has that scope
   /// and the recent entries follow it. No derived table changes.
-  void complete_state(std::string_view snapshot);
+  void complete_state(ClusterState state);
 
   LogFollower follower_;
   RecentLog recent_log_;

@@ -13,8 +13,23 @@ constexpr Duration kMinWriteInterval = 25ms;
 constexpr Duration kRetryDelay = 1s;
 /// The file is compacted when its entries exceed both this size and that of its snapshot.
 constexpr std::size_t kMinCompactionSize = std::size_t{4} << 20U;
+/// The header of a snapshot's record, and an epoch promise.
+constexpr std::size_t kMaxRecordOverhead = 64;
 
 }  // namespace
+
+std::string StateWrite::encode_bytes() const {
+  std::string bytes = records;
+  if (snapshot != nullptr) {
+    const std::string payload = snapshot->encode_border_snapshot();
+    bytes.reserve(bytes.size() + payload.size() + kMaxRecordOverhead);
+    append_state_record(bytes, StateRecordKind::Snapshot, payload);
+  }
+  if (epoch_promise) {
+    append_epoch_promise(bytes, *epoch_promise);
+  }
+  return bytes;
+}
 
 void StatePersister::record_entry(std::string_view encoded_entry) {
   if (needs_snapshot_) {
@@ -61,7 +76,7 @@ std::optional<StateWrite> StatePersister::take_write(const ClusterState& state,
           ? build_state_write(state)
           : StateWrite{true, loaded_bytes_.empty() ? std::string(kStateFileHeader) : loaded_bytes_};
   if (write.replaces_file || promised_epoch != durable_.promised_epoch) {
-    append_epoch_promise(write.bytes, promised_epoch);
+    write.epoch_promise = promised_epoch;
   }
   in_flight_ = target;
   next_write_time_ = current_time + kMinWriteInterval;
@@ -83,17 +98,17 @@ void StatePersister::complete_write(bool succeeded, MonotonicTime current_time) 
 StateWrite StatePersister::build_state_write(const ClusterState& state) {
   if (!needs_snapshot_) {
     appended_size_ += pending_records_.size();
-    return {.replaces_file = false, .bytes = std::exchange(pending_records_, {})};
+    return {.replaces_file = false, .records = std::exchange(pending_records_, {})};
   }
-  StateWrite write{.replaces_file = true, .bytes = std::string(kStateFileHeader)};
+  StateWrite write{.replaces_file = true, .records = std::string(kStateFileHeader)};
   if (is_unconfirmed_) {
-    append_state_record(write.bytes, StateRecordKind::Unconfirmed, "");
+    append_state_record(write.records, StateRecordKind::Unconfirmed, "");
   }
-  append_state_record(write.bytes, StateRecordKind::Snapshot, state.encode_border_snapshot());
+  write.snapshot = std::make_shared<const ClusterState>(state);
   needs_snapshot_ = false;
   has_unsaved_confirmation_ = false;
   has_unsaved_scope_ = false;
-  snapshot_size_ = write.bytes.size();
+  snapshot_size_ = state.estimate_snapshot_bytes();
   appended_size_ = 0;
   std::string().swap(loaded_bytes_);
   return write;

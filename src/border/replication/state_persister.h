@@ -11,9 +11,15 @@ namespace blocknat::border {
 
 /// A change to the state file. It is complete once it has been fsynced.
 struct StateWrite {
-  /// True: atomically replace the file with `bytes`. False: append `bytes`.
+  /// Returns the bytes to write. With `snapshot`, this takes time that grows with the state.
+  std::string encode_bytes() const;
+
+  /// True: atomically replace the file with the bytes. False: append them.
   bool replaces_file = false;
-  std::string bytes;
+  /// The bytes are `records`, then `snapshot` unless it is null, then `epoch_promise`.
+  std::string records;
+  std::shared_ptr<const ClusterState> snapshot;
+  std::optional<std::uint64_t> epoch_promise;
 };
 
 /// Decides what to write to the state file and tracks what is durable. One write is in flight at

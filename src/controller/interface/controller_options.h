@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "state/permit_rules.h"
+#include "state/snapshot_transfer.h"
 
 namespace blocknat::controller {
 
@@ -22,6 +23,9 @@ struct ControllerOptions {
   bool has_fence_command = false;
   Duration permit_duration = kPermitDuration;
   std::size_t max_entries_per_checkpoint = 4000;
+  std::size_t snapshot_chunk_bytes = kDefaultSnapshotChunkBytes;
+  /// Must outlive the core.
+  TaskRunner* task_runner = &TaskRunner::get_inline_runner();
 };
 
 }  // namespace blocknat::controller

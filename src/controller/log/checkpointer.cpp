@@ -11,7 +11,7 @@ constexpr std::size_t kResourceChangeWeight = 10;
 
 }  // namespace
 
-void Checkpointer::write_checkpoint_if_due(const ClusterState& revealed_state) {
+void Checkpointer::start_checkpoint_if_due(const ClusterState& revealed_state) {
   const std::size_t state_size =
       revealed_state.get_leases().get_leased_count() +
       kResourceChangeWeight * revealed_state.get_resources().get_vms().size();
@@ -24,10 +24,18 @@ void Checkpointer::write_checkpoint_if_due(const ClusterState& revealed_state) {
   entry_count_ = 0;
   change_count_ = 0;
   is_writing_ = true;
-  const Revision& revision = revealed_state.get_revision();
-  store_.write_checkpoint(++last_request_id_, revision.epoch, revision.sequence,
-                          std::make_shared<const std::string>(revealed_state.encode_snapshot(
-                              StateScope::Full, /*includes_release_order=*/true)));
+  encoded_revision_ = revealed_state.get_revision();
+  encoding_ = {runner_, [revealed_state, &runner = runner_] {
+                 return revealed_state.encode_snapshot(StateScope::Full,
+                                                       /*includes_release_order=*/true, runner);
+               }};
+}
+
+void Checkpointer::write_encoded_checkpoint() {
+  if (std::optional<std::string> bytes = encoding_.take_result()) {
+    store_.write_checkpoint(++last_request_id_, encoded_revision_.epoch, encoded_revision_.sequence,
+                            std::make_shared<const std::string>(std::move(*bytes)));
+  }
 }
 
 void Checkpointer::handle_state_reloaded(const ClusterState& /*state*/) {

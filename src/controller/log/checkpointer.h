@@ -10,11 +10,13 @@ namespace blocknat::controller {
 class Checkpointer : public StateObserver {
  public:
   /// `max_entry_count` limits the entries between checkpoints.
-  Checkpointer(store::LogStore& store, std::size_t max_entry_count)
-      : store_(store), max_entry_count_(max_entry_count) {}
+  Checkpointer(store::LogStore& store, TaskRunner& runner, std::size_t max_entry_count)
+      : store_(store), runner_(runner), max_entry_count_(max_entry_count) {}
 
   /// Called on the leader only.
-  void write_checkpoint_if_due(const ClusterState& revealed_state);
+  void start_checkpoint_if_due(const ClusterState& revealed_state);
+  /// Passes a checkpoint to the store once its task has encoded it.
+  void write_encoded_checkpoint();
   void handle_checkpoint_result() { is_writing_ = false; }
 
   void handle_state_reloaded(const ClusterState& state) override;
@@ -23,7 +25,10 @@ class Checkpointer : public StateObserver {
 
  private:
   store::LogStore& store_;
+  TaskRunner& runner_;
   std::size_t max_entry_count_;
+  BackgroundTask<std::string> encoding_;
+  Revision encoded_revision_;
   store::RequestId last_request_id_ = 0;
   bool is_writing_ = false;
   std::size_t entry_count_ = 0;

@@ -57,7 +57,10 @@ Result<store::RestoredLog> decode_border_snapshot(std::string_view encoded_snaps
   if (!state.has_full_scope()) {
     return make_error("the snapshot at revision {} has no VMs", to_string(state.get_revision()));
   }
-  return encode_restored_log(state);
+  // A border does not parse its VMs.
+  BLOCKNAT_ASSIGN_OR_RETURN(parsed_state,
+                            ClusterState::decode_snapshot(encoded_snapshot, StateScope::Full));
+  return encode_restored_log(parsed_state);
 }
 
 }  // namespace blocknat::controller

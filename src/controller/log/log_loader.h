@@ -19,10 +19,12 @@ inline store::LogHead to_log_head(const Revision& revision) {
   return {.epoch = revision.epoch, .sequence = revision.sequence, .hash = revision.hash};
 }
 
-/// Brings a LogReplica up to date with quorum reads of the store, one at a time.
+/// Brings a LogReplica up to date with quorum reads of the store, one at a time. A task decodes a
+/// checkpoint and the entries are applied in steps, which only delays the completion of a read.
 class LogLoader {
  public:
-  LogLoader(store::LogStore& store, LogReplica& log) : store_(store), log_(log) {}
+  LogLoader(store::LogStore& store, LogReplica& log, TaskRunner& runner)
+      : store_(store), log_(log), runner_(runner) {}
 
   ReadToken request_read() { return requested_token_ = last_request_id_ + 1; }
   /// Returns whether the replica has every entry that was committed when `token` was issued.
@@ -42,19 +44,33 @@ class LogLoader {
   std::optional<Revision> take_lost_revision() { return std::exchange(lost_revision_, {}); }
 
   void handle_store_status(const store::StoreStatus& status);
-  /// Fails if the store returned data that cannot be applied. The read is then retried.
-  Status handle_read_result(store::RequestId request_id, std::optional<store::ReadResult> result,
-                            MonotonicTime current_time);
+  /// Only records `result`. apply_read_result must follow.
+  void handle_read_result(store::RequestId request_id, std::optional<store::ReadResult> result,
+                          MonotonicTime current_time);
+  /// Returns true while a read result is not completely applied.
+  bool has_read_result() const { return result_.has_value(); }
+  bool is_decoding_checkpoint() const { return checkpoint_.is_pending(); }
+  /// Applies the next part of the read result, if any. Fails if the store returned data that cannot
+  /// be applied. The read is then retried.
+  Status apply_read_result(MonotonicTime current_time);
   /// Begins a requested read, unless one is in flight or has just failed.
   void start_read(MonotonicTime current_time);
 
  private:
-  /// Returns false if the replica has entries that the store does not.
-  Result<bool> apply_read_result(store::ReadResult& result, MonotonicTime current_time);
+  enum class Progress { Incomplete, Consistent, Diverged };
+
+  /// Diverged means that the replica has entries that the store does not.
+  Result<Progress> apply_next_part(store::ReadResult& result, MonotonicTime current_time);
+  void end_read();
   void discard_diverged_entries();
 
   store::LogStore& store_;
   LogReplica& log_;
+  TaskRunner& runner_;
+  /// Of the read with `last_request_id_`, and without its checkpoint.
+  std::optional<store::ReadResult> result_;
+  std::size_t applied_entry_count_ = 0;
+  BackgroundTask<Result<ClusterState>> checkpoint_;
   store::RequestId last_request_id_ = 0;
   ReadToken requested_token_ = 0;
   ReadToken completed_token_ = 0;

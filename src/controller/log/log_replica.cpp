@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMaxRetainedEntryCount = 4096;
 constexpr std::size_t kMaxRetainedBytes = std::size_t{8} << 20;
 constexpr std::size_t kMaxHistorySize = 65536;
+/// Each entry gives both states their own copy of what it changes.
+constexpr std::size_t kMaxUnsharedBytes = std::size_t{256} << 10;
 
 }  // namespace
 
@@ -96,7 +98,7 @@ Status LogReplica::append_entry(std::string bytes, DecodedEntry entry, Monotonic
 }
 
 void LogReplica::reset_state(ClusterState state) {
-  revealed_state_ = std::move(state);
+  runner_.discard_value(std::exchange(revealed_state_, std::move(state)));
   entries_.clear();
   retained_bytes_ = 0;
   history_ = {get_revealed_revision()};
@@ -104,17 +106,6 @@ void LogReplica::reset_state(ClusterState state) {
   for (StateObserver* observer : observers_) {
     observer->handle_state_reloaded(revealed_state_);
   }
-}
-
-Status LogReplica::load_checkpoint(std::string_view encoded_snapshot) {
-  head_state_ = ClusterState();  // No more than two states are in memory at a time.
-  Result<ClusterState> state = ClusterState::decode_snapshot(encoded_snapshot, StateScope::Full);
-  if (!state) {
-    rebuild_head_state();
-    return tl::make_unexpected(state.error());
-  }
-  reset_state(std::move(*state));
-  return {};
 }
 
 void LogReplica::discard_unrevealed_entries() {
@@ -126,8 +117,9 @@ void LogReplica::discard_unrevealed_entries() {
   rebuild_head_state();
 }
 
-void LogReplica::publish_entries(std::uint64_t sequence) {
-  while (get_revealed_revision().sequence < sequence) {
+bool LogReplica::publish_entries(std::uint64_t sequence) {
+  for (std::size_t byte_count = 0;
+       get_revealed_revision().sequence < sequence && byte_count < kMaxReplayBytesPerStep;) {
     RetainedEntry& entry =
         entries_.at(get_revealed_revision().sequence + 1 - entries_.front().revision.sequence);
     StateChanges changes;
@@ -136,12 +128,19 @@ void LogReplica::publish_entries(std::uint64_t sequence) {
       observer->handle_entry_revealed(*entry.decoded, changes, revealed_state_);
     }
     entry.decoded.reset();
+    byte_count += entry.bytes.size();
+    unshared_bytes_ += entry.bytes.size();
   }
   while ((entries_.size() > kMaxRetainedEntryCount || retained_bytes_ > kMaxRetainedBytes) &&
          !entries_.front().decoded) {
     retained_bytes_ -= entries_.front().bytes.size();
     entries_.pop_front();
   }
+  if (unshared_bytes_ >= kMaxUnsharedBytes && !has_staged_records_ &&
+      get_revealed_revision() == get_committed_revision()) {
+    rebuild_head_state();
+  }
+  return get_revealed_revision().sequence >= sequence;
 }
 
 void LogReplica::retain_entry(std::string bytes, DecodedEntry entry, MonotonicTime current_time) {
@@ -159,8 +158,8 @@ void LogReplica::retain_entry(std::string bytes, DecodedEntry entry, MonotonicTi
 
 void LogReplica::rebuild_head_state() {
   has_staged_records_ = false;
-  head_state_ = ClusterState();  // Frees the old state before the copy is allocated.
-  head_state_ = revealed_state_;
+  unshared_bytes_ = 0;
+  runner_.discard_value(std::exchange(head_state_, revealed_state_));
   for (const RetainedEntry& entry : entries_) {
     if (entry.decoded) {
       BLOCKNAT_CHECK(head_state_.apply_entry(*entry.decoded, nullptr).has_value());

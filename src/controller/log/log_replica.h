@@ -25,6 +25,9 @@ enum class Ancestry {
   Conflict,
 };
 
+/// A backlog of entries is applied in steps of this size, which take a few milliseconds.
+inline constexpr std::size_t kMaxReplayBytesPerStep = std::size_t{128} << 10;
+
 struct RetainedEntry {
   Revision revision;
   std::string bytes;
@@ -38,6 +41,8 @@ struct RetainedEntry {
 /// API clients may see (S2).
 class LogReplica {
  public:
+  explicit LogReplica(TaskRunner& runner = TaskRunner::get_inline_runner()) : runner_(runner) {}
+
   /// The committed state, plus the records of the leader's next entry if has_staged_records().
   const ClusterState& get_head_state() const { return head_state_; }
   const ClusterState& get_revealed_state() const { return revealed_state_; }
@@ -64,11 +69,10 @@ class LogReplica {
   Status append_entry(std::string bytes, DecodedEntry entry, MonotonicTime current_time);
   /// Replaces the whole replica with a state that was revealed.
   void reset_state(ClusterState state);
-  /// Like reset_state. An error changes nothing but to discard staged records.
-  Status load_checkpoint(std::string_view encoded_snapshot);
   void discard_unrevealed_entries();
-  /// Advances the watermark to the committed `sequence` and notifies the observers.
-  void publish_entries(std::uint64_t sequence);
+  /// Advances the watermark toward the committed `sequence` and notifies the observers. Returns
+  /// false if it stopped early, after kMaxReplayBytesPerStep.
+  bool publish_entries(std::uint64_t sequence);
 
   void add_observer(StateObserver& observer) { observers_.push_back(&observer); }
 
@@ -77,6 +81,7 @@ class LogReplica {
   void rebuild_head_state();
   bool is_beyond_fork(const Revision& revision) const;
 
+  TaskRunner& runner_;
   ClusterState head_state_;
   ClusterState revealed_state_;
   bool has_staged_records_ = false;
@@ -84,6 +89,8 @@ class LogReplica {
   std::optional<proto::LogRecord> undo_record_;
   std::deque<RetainedEntry> entries_;
   std::size_t retained_bytes_ = 0;
+  /// Of the entries that were revealed since the two states last shared all their memory.
+  std::size_t unshared_bytes_ = 0;
   /// Consecutive revisions that end with the committed one.
   std::deque<Revision> history_{Revision{}};
   std::vector<StateObserver*> observers_;

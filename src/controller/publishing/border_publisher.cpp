@@ -8,7 +8,6 @@ constexpr Duration kEntryRetransmitTimeout = 60ms;
 constexpr Duration kSnapshotRetransmitTimeout = 700ms;
 constexpr Duration kFollowerEntryDelay = 150ms;
 constexpr Duration kFollowerSnapshotDelay = 1s;
-constexpr Duration kSnapshotLifetime = 2s;
 constexpr Duration kFullSnapshotInterval = 5s;
 constexpr std::size_t kMaxEntryBytesPerUpdate = std::size_t{1} << 20;
 constexpr std::size_t kMaxQueuedBytes = std::size_t{2} << 20;
@@ -34,6 +33,8 @@ void BorderPublisher::handle_report(SessionId session_id, const proto::BorderRep
     stream.permit_read_token = loader_.request_read();
   }
   stream.report_time = current_time;
+  stream.snapshot_cursor.record_progress(
+      report.has_snapshot_progress() ? &report.snapshot_progress() : nullptr, current_time);
   stream.is_caught_up = is_caught_up;
   stream.lacks_full_state = report.has_has_full_state() && !report.has_full_state();
   if (std::exchange(stream.applied_revision, applied_revision) != applied_revision) {
@@ -52,12 +53,11 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
   // `awaits_durability` matters only with an entry, which carries it.
   const bool is_announcement_new = previous.round_token != announcement.round_token ||
                                    previous.promised_epoch != announcement.promised_epoch;
-  if (!snapshot_.empty() && current_time - snapshot_time_ > kSnapshotLifetime) {
-    std::string().swap(snapshot_);
-  }
+  snapshots_.update_snapshot(current_time);
   for (auto& [session_id, stream] : streams_) {
     if (output_.get_queued_bytes(session_id) > kMaxQueuedBytes) {
-      stream.retransmit_time = current_time + kSnapshotRetransmitTimeout;
+      stream.retransmit_time =
+          std::max(stream.retransmit_time, current_time + kSnapshotRetransmitTimeout);
       continue;
     }
     proto::BorderUpdate update;
@@ -65,7 +65,8 @@ void BorderPublisher::publish_updates(bool is_leader, const BorderAnnouncement& 
     if (is_leader) {
       add_full_snapshot(stream, current_time, update);
     }
-    const bool has_log_data = !update.entries().empty() || !update.snapshot().empty();
+    const bool has_log_data =
+        !update.entries().empty() || !update.snapshot().empty() || update.has_snapshot_chunk();
     if (!confirm_head(stream) && !has_log_data && !is_announcement_new && silent_host_ids.empty() &&
         current_time < stream.heartbeat_time) {
       continue;
@@ -122,7 +123,7 @@ void BorderPublisher::add_log_data(Stream& stream, bool is_leader, MonotonicTime
     stream.progress_time = current_time;
     return;
   }
-  if (stream.sent_revision == committed) {
+  if (stream.sent_revision == committed || stream.snapshot_cursor.recipient.is_loading()) {
     return;
   }
   const bool needs_snapshot = !can_send_entries_after(stream.sent_revision);
@@ -130,17 +131,21 @@ void BorderPublisher::add_log_data(Stream& stream, bool is_leader, MonotonicTime
   if (!is_leader && stream.report_time - stream.progress_time < follower_delay) {
     return;
   }
+  if (needs_snapshot && stream.snapshot_cursor.accepts_chunks) {
+    add_snapshot_chunk(stream, current_time, update);
+    return;
+  }
   if (stream.sent_revision == stream.applied_revision) {
     stream.retransmit_time = current_time + kEntryRetransmitTimeout;
   }
   if (needs_snapshot) {
-    if (!prepare_snapshot(current_time)) {
+    const std::optional<Revision> revision = add_whole_snapshot(current_time, update);
+    if (!revision) {
       return;
     }
-    update.set_snapshot(snapshot_);
-    stream.sent_revision = snapshot_revision_;
-    stream.retransmit_time = current_time + kSnapshotRetransmitTimeout;
-    ++sent_snapshot_count_;
+    stream.sent_revision = *revision;
+    stream.retransmit_time = current_time + kSnapshotRetransmitTimeout +
+                             estimate_whole_transfer_time(update.snapshot().size());
   }
   std::size_t byte_count = 0;
   while (stream.sent_revision != committed && byte_count < kMaxEntryBytesPerUpdate) {
@@ -151,20 +156,40 @@ void BorderPublisher::add_log_data(Stream& stream, bool is_leader, MonotonicTime
   }
 }
 
+void BorderPublisher::add_snapshot_chunk(Stream& stream, MonotonicTime current_time,
+                                         proto::BorderUpdate& update) {
+  if (snapshots_.is_recipient_busy(stream.snapshot_cursor) || !prepare_snapshot(current_time)) {
+    return;
+  }
+  if (auto chunk = snapshots_.take_chunk(stream.snapshot_cursor, current_time)) {
+    const std::size_t size = chunk->data().size();
+    sent_snapshot_count_ += size != 0 && chunk->offset() + size == chunk->total_bytes() ? 1 : 0;
+    *update.mutable_snapshot_chunk() = std::move(*chunk);
+  }
+}
+
+std::optional<Revision> BorderPublisher::add_whole_snapshot(MonotonicTime current_time,
+                                                            proto::BorderUpdate& update) {
+  const std::optional<Revision> revision = prepare_snapshot(current_time);
+  const std::string* snapshot = revision ? snapshots_.find_whole_snapshot(current_time) : nullptr;
+  if (snapshot == nullptr) {
+    return std::nullopt;
+  }
+  update.set_snapshot(*snapshot);
+  ++sent_snapshot_count_;
+  return revision;
+}
+
 void BorderPublisher::add_full_snapshot(Stream& stream, MonotonicTime current_time,
                                         proto::BorderUpdate& update) {
   if (!stream.lacks_full_state || current_time < stream.next_full_snapshot_time ||
-      !can_publish_log()) {
+      !can_publish_log() || stream.snapshot_cursor.recipient.transfer_id() != 0 ||
+      update.has_snapshot_chunk()) {
     return;
   }
-  if (update.snapshot().empty()) {
-    if (!prepare_snapshot(current_time)) {
-      return;
-    }
-    update.set_snapshot(snapshot_);
-    ++sent_snapshot_count_;
+  if (!update.snapshot().empty() || add_whole_snapshot(current_time, update)) {
+    stream.next_full_snapshot_time = current_time + kFullSnapshotInterval;
   }
-  stream.next_full_snapshot_time = current_time + kFullSnapshotInterval;
 }
 
 bool BorderPublisher::can_send_entries_after(const Revision& revision) const {
@@ -173,18 +198,15 @@ bool BorderPublisher::can_send_entries_after(const Revision& revision) const {
           log_.get_ancestry(revision) == Ancestry::Ancestor);
 }
 
-bool BorderPublisher::prepare_snapshot(MonotonicTime current_time) {
-  if (!snapshot_.empty() && can_send_entries_after(snapshot_revision_) &&
-      snapshot_revision_.epoch == log_.get_committed_revision().epoch) {
-    return true;
+std::optional<Revision> BorderPublisher::prepare_snapshot(MonotonicTime current_time) {
+  const auto is_usable = [this](const std::optional<Revision>& revision) {
+    return revision && can_send_entries_after(*revision) &&
+           revision->epoch == log_.get_committed_revision().epoch;
+  };
+  if (!is_usable(snapshots_.get_revision()) && !log_.has_staged_records()) {
+    snapshots_.start_encoding(log_.get_head_state(), current_time);
   }
-  if (log_.has_staged_records()) {
-    return false;
-  }
-  snapshot_ = log_.get_head_state().encode_border_snapshot();
-  snapshot_revision_ = log_.get_committed_revision();
-  snapshot_time_ = current_time;
-  return true;
+  return is_usable(snapshots_.get_revision()) ? snapshots_.get_revision() : std::nullopt;
 }
 
 }  // namespace blocknat::controller

@@ -7,6 +7,7 @@
 #include "controller/interface/controller_output.h"
 #include "controller/log/log_loader.h"
 #include "controller/log/log_replica.h"
+#include "state/snapshot_transfer.h"
 
 namespace blocknat::controller {
 
@@ -21,8 +22,9 @@ struct BorderAnnouncement {
 /// each entry as it commits, and the others send only to a border that has stopped advancing.
 class BorderPublisher {
  public:
-  BorderPublisher(const LogReplica& log, LogLoader& loader, ControllerOutput& output)
-      : log_(log), loader_(loader), output_(output) {}
+  BorderPublisher(const LogReplica& log, LogLoader& loader, ControllerOutput& output,
+                  SnapshotSender snapshots)
+      : log_(log), loader_(loader), output_(output), snapshots_(std::move(snapshots)) {}
 
   void handle_report(SessionId session_id, const proto::BorderReport& report,
                      MonotonicTime current_time);
@@ -45,6 +47,7 @@ class BorderPublisher {
     MonotonicTime retransmit_time;
     MonotonicTime report_time;
     MonotonicTime heartbeat_time;
+    SnapshotCursor snapshot_cursor;
     bool is_caught_up = false;
     /// See BorderReport.has_full_state.
     bool lacks_full_state = false;
@@ -60,21 +63,24 @@ class BorderPublisher {
 
   void add_log_data(Stream& stream, bool is_leader, MonotonicTime current_time,
                     proto::BorderUpdate& update);
+  void add_snapshot_chunk(Stream& stream, MonotonicTime current_time, proto::BorderUpdate& update);
+  /// Returns its revision, or nothing if it is not ready.
+  std::optional<Revision> add_whole_snapshot(MonotonicTime current_time,
+                                             proto::BorderUpdate& update);
   void add_full_snapshot(Stream& stream, MonotonicTime current_time, proto::BorderUpdate& update);
   bool can_publish_log() const;
   bool can_send_entries_after(const Revision& revision) const;
-  /// Returns whether the shared snapshot is usable, encoding a new one if necessary.
-  bool prepare_snapshot(MonotonicTime current_time);
+  /// Returns the revision of the shared snapshot if it is usable, and starts a new one if
+  /// necessary.
+  std::optional<Revision> prepare_snapshot(MonotonicTime current_time);
   bool confirm_head(Stream& stream) const;
 
   const LogReplica& log_;
   LogLoader& loader_;
   ControllerOutput& output_;
+  SnapshotSender snapshots_;
   std::map<SessionId, Stream> streams_;
   BorderAnnouncement announcement_;
-  std::string snapshot_;
-  Revision snapshot_revision_;
-  MonotonicTime snapshot_time_;
   std::uint64_t sent_snapshot_count_ = 0;
 };
 

@@ -150,6 +150,11 @@ void HostViewBuilder::collect_pool_changes(MonotonicTime current_time,
     changed_pools_.insert(gateway_id);
   }
   for (const GatewayId gateway_id : changed_pools_) {
+    // No host has been told of the other pools, which are built when the first one asks.
+    const auto published = published_pools_.find(gateway_id);
+    if (published == published_pools_.end()) {
+      continue;
+    }
     const Pool& pool = get_pool(gateway_id);
     if (pool.get_status().host_count == 0) {
       published_pools_.erase(gateway_id);
@@ -157,8 +162,7 @@ void HostViewBuilder::collect_pool_changes(MonotonicTime current_time,
     }
     const PublishedPool current{pool.get_status().floor_ports_per_vm,
                                 get_pool_pressure(pool.get_status())};
-    const auto iterator = published_pools_.try_emplace(gateway_id, current).first;
-    const PublishedPool previous = std::exchange(iterator->second, current);
+    const PublishedPool previous = std::exchange(published->second, current);
     if (previous.floor_ports_per_vm != current.floor_ports_per_vm) {
       invalidate_gateway_hosts(gateway_id, changed_hosts);
     } else if (previous.pressure != current.pressure) {

@@ -2,22 +2,35 @@
 
 #include <algorithm>
 
+#include "protocol/wire_fields.h"
 #include "state/resources/defaults.h"
 
 namespace blocknat {
 namespace {
 
+constexpr std::size_t kTypicalVmBytes = 80;
+
 const VmUidSet& find_vm_uids(const auto& index, std::uint32_t owner_uid) {
   static const VmUidSet empty_set;
   const auto entry = index.find(owner_uid);
-  return entry == index.end() ? empty_set : entry->second;
+  return entry == index.end() ? empty_set : *entry->second;
 }
 
 void erase_vm_uid(auto& index, std::uint32_t owner_uid, std::uint64_t vm_uid) {
-  auto& vm_uids = index[owner_uid];
+  auto& vm_uids = index[owner_uid].get_mutable();
   vm_uids.erase(vm_uid);
   if (vm_uids.empty()) {
     index.erase(owner_uid);
+  }
+}
+
+void build_vm_index(const ResourceTable<proto::Vm>& vms, auto get_owner_uid, auto& index) {
+  boost::unordered_flat_map<std::uint32_t, VmUidSet::sequence_type> owner_vm_uids;
+  for (const proto::Vm& vm : vms) {
+    owner_vm_uids[(vm.*get_owner_uid)()].push_back(vm.uid());
+  }
+  for (auto& [owner_uid, vm_uids] : owner_vm_uids) {
+    index[owner_uid].get_mutable().adopt_sequence(std::move(vm_uids));
   }
 }
 
@@ -41,19 +54,34 @@ ResourceSet::ResourceSet(const proto::ResourceSnapshot& snapshot)
     put_gateway(gateway);
   }
   for (const auto& vm : snapshot.vms()) {
-    vms_.put(vm);
+    put_vm(vm);
   }
-  // In UID order, every insertion into an index is an append.
-  std::vector<std::tuple<std::uint64_t, std::uint32_t, std::uint32_t>> rows;
-  rows.reserve(vms_.size());
-  for (const proto::Vm& vm : vms_) {
-    rows.emplace_back(vm.uid(), vm.host_uid(), vm.gateway_uid());
-  }
-  std::ranges::sort(rows);
-  for (const auto& [vm_uid, host_uid, gateway_uid] : rows) {
-    vm_uids_by_host_[host_uid].insert(vm_uid);
-    vm_uids_by_gateway_[gateway_uid].insert(vm_uid);
-  }
+}
+
+Status ResourceSet::import_vms(std::span<const std::string_view> encoded_vms, TaskRunner& runner) {
+  std::vector<ResourceTable<proto::Vm>::Pointer> vms(encoded_vms.size());
+  const auto parse_part = [&](std::size_t part_index) -> Status {
+    for (auto [index, end] = get_part_range(vms.size(), part_index); index < end; ++index) {
+      auto vm = std::make_shared<proto::Vm>();
+      const std::string_view bytes = encoded_vms[index];
+      if (!vm->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+        return make_error("snapshot has a malformed VM at index {}", index);
+      }
+      vms[index] = std::move(vm);
+    }
+    return {};
+  };
+  BLOCKNAT_RETURN_IF_ERROR(runner.run_fallible_parts(kParallelPartCount, parse_part));
+  vms_ = ResourceTable<proto::Vm>(std::move(vms), runner);
+  runner.run_in_parallel(2, [&](std::size_t part_index) {
+    part_index == 0 ? build_vm_index(vms_, &proto::Vm::host_uid, vm_uids_by_host_)
+                    : build_vm_index(vms_, &proto::Vm::gateway_uid, vm_uids_by_gateway_);
+  });
+  return {};
+}
+
+void ResourceSet::import_opaque_vms(std::span<const std::string_view> encoded_vms) {
+  opaque_vms_.emplace(encoded_vms);
 }
 
 const VmUidSet& ResourceSet::get_host_vm_uids(std::uint32_t host_uid) const {
@@ -125,6 +153,25 @@ proto::ResourceSnapshot ResourceSet::export_snapshot_without_vms() const {
   return snapshot;
 }
 
+std::string ResourceSet::encode_vms(std::size_t part_index) const {
+  std::string bytes;
+  bytes.reserve(estimate_vm_bytes() / (kParallelPartCount - 1));
+  if (opaque_vms_) {
+    const auto shards = opaque_vms_->get_shards();
+    for (auto [index, end] = get_part_range(shards.size(), part_index); index < end; ++index) {
+      bytes += *shards[index];
+    }
+  }
+  for (const proto::Vm& vm : vms_.get_part(part_index)) {
+    append_message_field(proto::ResourceSnapshot::kVmsFieldNumber, vm, bytes);
+  }
+  return bytes;
+}
+
+std::size_t ResourceSet::estimate_vm_bytes() const {
+  return opaque_vms_ ? opaque_vms_->get_byte_count() : vms_.size() * kTypicalVmBytes;
+}
+
 void ResourceSet::put_gateway(const proto::Gateway& gateway) {
   unindex_gateway(gateway.name());
   proto::Gateway complete_gateway = gateway;
@@ -136,10 +183,14 @@ void ResourceSet::put_gateway(const proto::Gateway& gateway) {
 }
 
 void ResourceSet::put_vm(const proto::Vm& vm) {
+  if (opaque_vms_) {
+    opaque_vms_->put_vm(vm);
+    return;
+  }
   unindex_vm(vm.name());
   vms_.put(vm);
-  vm_uids_by_host_[vm.host_uid()].insert(vm.uid());
-  vm_uids_by_gateway_[vm.gateway_uid()].insert(vm.uid());
+  vm_uids_by_host_[vm.host_uid()].get_mutable().insert(vm.uid());
+  vm_uids_by_gateway_[vm.gateway_uid()].get_mutable().insert(vm.uid());
 }
 
 void ResourceSet::unindex_gateway(std::string_view name) {
@@ -175,6 +226,9 @@ void ResourceSet::delete_resource(const proto::ResourceReference& reference) {
       gateways_.erase(reference.name());
       break;
     case proto::RESOURCE_KIND_VM:
+      if (opaque_vms_) {
+        opaque_vms_->erase_vm(reference.name());
+      }
       unindex_vm(reference.name());
       vms_.erase(reference.name());
       break;

@@ -2,9 +2,11 @@
 
 #include <boost/container/flat_set.hpp>
 #include <cstdint>
-#include <unordered_map>
+#include <optional>
+#include <span>
 
 #include "protocol/resources.pb.h"
+#include "state/resources/encoded_vms.h"
 #include "state/resources/resource_table.h"
 
 namespace blocknat {
@@ -19,11 +21,16 @@ struct UidCounters {
 
 using VmUidSet = boost::container::flat_set<std::uint64_t>;
 
-/// All declared resources at one revision, with secondary indexes.
+/// All declared resources at one revision, with secondary indexes. Copies share memory.
 class ResourceSet {
  public:
   ResourceSet();
   explicit ResourceSet(const proto::ResourceSnapshot& snapshot);
+
+  /// Adds encoded Vm messages to a set without VMs. Fails if one is malformed.
+  Status import_vms(std::span<const std::string_view> encoded_vms, TaskRunner& runner);
+  /// Like import_vms, but these and all later VMs appear only in encode_vms.
+  void import_opaque_vms(std::span<const std::string_view> encoded_vms);
 
   const proto::Settings& get_settings() const { return settings_; }
   const ResourceTable<proto::Border>& get_borders() const { return borders_; }
@@ -52,9 +59,13 @@ class ResourceSet {
   /// Equal sets export byte-identical snapshots.
   proto::ResourceSnapshot export_snapshot() const;
   proto::ResourceSnapshot export_snapshot_without_vms() const;
+  /// Returns a ResourceSnapshot with one of kParallelPartCount parts of the VMs.
+  std::string encode_vms(std::size_t part_index) const;
+  /// Returns roughly the total size of those parts.
+  std::size_t estimate_vm_bytes() const;
 
  private:
-  using VmIndex = boost::unordered_flat_map<std::uint32_t, VmUidSet>;
+  using VmIndex = boost::unordered_flat_map<std::uint32_t, CopyOnWrite<VmUidSet>>;
 
   void put_gateway(const proto::Gateway& gateway);
   void put_vm(const proto::Vm& vm);
@@ -67,10 +78,12 @@ class ResourceSet {
   ResourceTable<proto::Host> hosts_;
   ResourceTable<proto::Gateway> gateways_;
   ResourceTable<proto::Vm> vms_;
+  /// If present, `vms_` and its indexes are empty.
+  std::optional<EncodedVms> opaque_vms_;
   UidCounters last_uids_;
   VmIndex vm_uids_by_host_;
   VmIndex vm_uids_by_gateway_;
-  std::unordered_map<std::uint32_t, std::uint32_t> gateway_uid_by_address_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> gateway_uid_by_address_;
 };
 
 }  // namespace blocknat
