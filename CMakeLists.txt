@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(blocknat VERSION 0.3.0 DESCRIPTION "Distributed outbound NAT with leased port blocks" LANGUAGES CXX)
 
 option(BLOCKNAT_BUILD_TESTS "Build the tests and benchmarks" ON)
+option(BLOCKNAT_BUILD_VHOST "Build blocknat-vhost, which needs libxdp and DPDK" ON)
 option(BLOCKNAT_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 
 include(GNUInstallDirs)

@@ -85,7 +85,8 @@ class AgentDaemon final : private AgentEnvironment {
     }
   }
   std::uint64_t query_tunnel_loss_count() const override {
-    return tunnel_socket_->query_loss_count();
+    return tunnel_socket_->query_loss_count() +
+           (fast_path_driver_ ? fast_path_driver_->query_external_loss_count() : 0);
   }
   proto::ReloadStatus request_reload(std::uint64_t reload_id) override {
     return reload_handler_(reload_id);

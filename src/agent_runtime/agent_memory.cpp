@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/mman.h>
 
+#include "fastpath/agent/external_path.h"
 #include "fastpath/agent/pinned_regions.h"
 #include "fastpath/attachments.h"
 #include "io/detached_mount.h"
@@ -151,6 +152,7 @@ void AgentMemory::erase(const std::function<void(nat::TableStore&)>& read_final_
   remove_regions(kCheckpointPrefix);
   const bool has_maps = pins_ && !pins_->list_names(fastpath::AgentMapSet::kPinPrefix).empty();
   if (has_maps) {
+    fastpath::close_external_path(*pins_);
     fastpath::detach_pinned_programs(*pins_);
   }
   if (read_final_counters && !usage_checkpoints_->get_checkpoint().empty() && open_table_store()) {

@@ -1,5 +1,6 @@
 #include "agent_runtime/fast_path_driver.h"
 
+#include "fastpath/agent/external_path.h"
 #include "fastpath/agent/first_packet_ring.h"
 #include "fastpath/monitoring.h"
 #include "io/clock.h"
@@ -47,6 +48,7 @@ FastPathDriver::FastPathDriver(EventLoop& loop, fastpath::Mode mode, Components 
     disable_programs();
     return;
   }
+  fastpath::open_external_path(store_.get_maps());
   loader_.submit_job(
       [&maps = store_.get_maps()] { return fastpath::AgentFastPath::load_programs(maps); },
       std::bind_front(&FastPathDriver::handle_programs, this, mode));
@@ -127,6 +129,16 @@ void FastPathDriver::visit_first_packets(const FirstPacketVisitor& visit) const 
   fastpath::visit_first_packets(
       store_.get_maps().first_packets.get_elements<fastpath::FirstPacketRecord>(),
       host_.get_host_id(), visit);
+}
+
+std::uint64_t FastPathDriver::query_external_loss_count() const {
+  const std::uint64_t count =
+      fastpath::query_external_loss_count(store_.get_maps(), get_monotonic_time());
+  // Unlike the drops of a flood limit, these may concern any address.
+  if (std::exchange(external_loss_count_, count) != count) {
+    core_.get_flood_limiter().record_overflow();
+  }
+  return count;
 }
 
 void FastPathDriver::poll_counters() {

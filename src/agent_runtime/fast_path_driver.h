@@ -52,6 +52,8 @@ class FastPathDriver {
   std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) {
     return fast_path_.get_programs() != nullptr ? egress_.send_probe(probe, source) : 0;
   }
+  /// Increases when the process of fastpath::ExternalPathState may have lost replies.
+  std::uint64_t query_external_loss_count() const;
   void write_metrics(MetricsWriter& metrics) const;
 
  private:
@@ -75,6 +77,7 @@ class FastPathDriver {
   Duration event_age_{};
   std::uint64_t packet_count_ = 0;
   std::size_t failed_update_count_ = 0;
+  mutable std::uint64_t external_loss_count_ = 0;
   /// Empty if the borders must be applied again.
   std::optional<std::uint64_t> border_generation_;
   ReadWatcher event_watcher_;

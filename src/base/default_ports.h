@@ -17,5 +17,6 @@ inline constexpr std::uint16_t kLinkPort = 7420;
 inline constexpr std::uint16_t kControllerMetricsPort = 9470;
 inline constexpr std::uint16_t kBorderMetricsPort = 9471;
 inline constexpr std::uint16_t kAgentMetricsPort = 9472;
+inline constexpr std::uint16_t kVhostMetricsPort = 9473;
 
 }  // namespace blocknat

@@ -40,11 +40,21 @@ Status BpfMap::store_value(const void* key, const void* value) const {
   if (bpf_map_update_elem(get_descriptor(), key, value, BPF_ANY) != 0) {
     return make_system_error("cannot update a BPF map");
   }
+  report_change(key);
   return {};
 }
 
 void BpfMap::erase_key(const void* key) const {
   bpf_map_delete_elem(get_descriptor(), key);
+  report_change(key);
+}
+
+void BpfMap::report_change(const void* key) const {
+  if (change_handler_) {
+    std::uint64_t value = 0;
+    std::memcpy(&value, key, key_size_);
+    change_handler_(value);
+  }
 }
 
 bool BpfMap::find_next_key(const void* key, void* next_key) const {
@@ -67,6 +77,7 @@ Result<BpfMap> BpfMap::adopt_descriptor(FileDescriptor descriptor) {
     return make_system_error("cannot open a BPF map");
   }
   BpfMap map;
+  map.key_size_ = info.key_size;
   if ((info.map_flags & BPF_F_MMAPABLE) != 0) {
     map.size_ = std::size_t{info.max_entries} * info.value_size;
     void* memory =

@@ -1,1 +1,1 @@
-blocknat_add_test(fastpath DEPENDS blocknat_border blocknat_dev blocknat_fastpath blocknat_nat)
+blocknat_add_test(fastpath DEPENDS blocknat_border blocknat_dev blocknat_fastpath blocknat_nat blocknat_vhost_path)

@@ -27,9 +27,18 @@ AgentUnderTest::AgentUnderTest(Backend backend, nat::GatewayConfig gateway,
                          current_time);
   }
   run_timers();
-  if (backend == Backend::Kernel) {
+  if (backend != Backend::UserSpace) {
     load_fast_path(tunnel_mtu);
   }
+  if (backend == Backend::Vhost) {
+    vhost.emplace(*pins_, get_maps());
+  }
+}
+
+std::optional<Frame> AgentUnderTest::run_backend(const char* program_name, unsigned interface_index,
+                                                 const Frame& frame) {
+  return vhost ? vhost->forward_frame(interface_index, frame)
+               : run_program(get_programs(), program_name, interface_index, frame);
 }
 
 nat::TableStore& AgentUnderTest::create_store(Backend backend) {
@@ -78,10 +87,10 @@ void AgentUnderTest::run_timers() {
 }
 
 void AgentUnderTest::send_from_vm(nat::VmIndex vm_index, Bytes packet) {
-  const auto frame =
-      fast_path ? run_program(get_programs(), "forward_outbound", kFirstVmInterface + vm_index,
-                              {kGatewayMacAddress, get_vm_mac_address(vm_index), packet})
-                : std::nullopt;
+  const auto frame = fast_path
+                         ? run_backend("forward_outbound", kFirstVmInterface + vm_index,
+                                       {kGatewayMacAddress, get_vm_mac_address(vm_index), packet})
+                         : std::nullopt;
   if (!frame) {
     send_to_translator(vm_index, std::move(packet));
   } else if (frame->source == kGatewayMacAddress) {
@@ -121,7 +130,7 @@ void AgentUnderTest::send_to_translator(nat::VmIndex vm_index, Bytes packet) {
 
 void AgentUnderTest::send_from_border(LeaseId lease_id, Bytes packet) {
   if (fast_path) {
-    const auto frame = run_program(get_programs(), "forward_inbound", kUnderlayInterface,
+    const auto frame = run_backend("forward_inbound", kUnderlayInterface,
                                    {.packet = encapsulate_packet({kBorder.address, kLocalUnderlay,
                                                                   kHostId, lease_id, packet})});
     if (frame) {

@@ -6,6 +6,7 @@
 #include "fastpath/agent/kernel_table_store.h"
 #include "fastpath/agent/pinned_regions.h"
 #include "tests/fastpath/program_fixture.h"
+#include "tests/fastpath/vhost_backend.h"
 
 namespace blocknat::fastpath {
 
@@ -34,9 +35,9 @@ struct SentPacket {
 };
 
 /// The packet path that gets each packet first.
-enum class Backend : std::uint8_t { UserSpace, Kernel };
+enum class Backend : std::uint8_t { UserSpace, Kernel, Vhost };
 /// The differential test compares each of these with Backend::UserSpace.
-inline constexpr std::array kAcceleratedBackends{Backend::Kernel};
+inline constexpr std::array kAcceleratedBackends{Backend::Kernel, Backend::Vhost};
 
 /// What a backend has done without the Translator.
 struct BackendCounts {
@@ -68,6 +69,7 @@ class AgentUnderTest final : private nat::TranslatorSink {
   void enable_direct_egress() const;
 
   const BpfObject& get_programs() const { return *fast_path->get_programs(); }
+  const PinDirectory& get_pins() const { return pins_.value(); }
   const AgentMapSet& get_maps() const { return kernel_store_->get_maps(); }
   ProgramCounters read_program_counters() const {
     return get_maps().program_counters.sum_counters<ProgramCounters>();
@@ -83,6 +85,9 @@ class AgentUnderTest final : private nat::TranslatorSink {
   void send_to_vm(std::uint64_t port_handle, std::span<const std::uint8_t> packet) override;
   void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
   nat::TableStore& create_store(Backend backend);
+  /// Returns nothing if the backend leaves `frame` to the Translator.
+  std::optional<Frame> run_backend(const char* program_name, unsigned interface_index,
+                                   const Frame& frame);
   void load_fast_path(std::uint32_t tunnel_mtu);
 
   std::optional<PinDirectory> pins_;
@@ -98,6 +103,8 @@ class AgentUnderTest final : private nat::TranslatorSink {
  public:
   nat::Translator translator;
   std::optional<AgentFastPath> fast_path;
+  /// With Backend::Vhost, it gets each packet in place of the programs.
+  std::optional<VhostBackend> vhost;
 };
 
 }  // namespace blocknat::fastpath

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "fastpath/agent/agent_map_set.h"
+#include "fastpath/bpf/steering_table.h"
 #include "io/file.h"
 #include "tests/fastpath/program_fixture.h"
 
@@ -32,7 +33,11 @@ using ProgramLoadTest = ProgramTest;
 
 TEST_F(ProgramLoadTest, VerifierAcceptsEveryProgram) {
   spdlog::set_level(spdlog::level::debug);  // Prints the log of a verifier that rejects a program.
-  const AgentMapSet maps = AgentMapSet::open(std::nullopt).value();
+  AgentMapSet maps = AgentMapSet::open(std::nullopt).value();
+  const BpfMap steering_table = BpfMap::create({.value_size = sizeof(SteeringTable)}).value();
+  const BpfMap sockets = BpfMap::create({BPF_MAP_TYPE_XSKMAP, 4, 4, 1}).value();
+  maps.descriptors["steering_table"] = steering_table.get_descriptor();
+  maps.descriptors["sockets"] = sockets.get_descriptor();
   // Stands in for `watch_neighbors`, which is not in the set.
   const BpfMap other_map = BpfMap::create({BPF_MAP_TYPE_HASH, 8, 4, 1}).value();
   const fs::path object_directory =

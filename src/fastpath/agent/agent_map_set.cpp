@@ -1,6 +1,7 @@
 #include "fastpath/agent/agent_map_set.h"
 
 #include "agent/flow/vm_limits.h"
+#include "fastpath/agent/external_path.h"
 #include "fastpath/agent/pinned_regions.h"
 #include "fastpath/bpf/host_watch.h"
 
@@ -23,9 +24,8 @@ MapDefinition define_per_cpu_value() {
   return {.type = BPF_MAP_TYPE_PERCPU_ARRAY, .value_size = sizeof(Value)};
 }
 
-}  // namespace
-
-Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
+Result<AgentMapSet> open_maps(
+    const std::function<Result<BpfMap>(const std::string& pin_name, const MapDefinition&)>& open) {
   BLOCKNAT_ASSIGN_OR_RETURN(table,
                             BpfMap::create(PinnedRegions::define_array(1, sizeof(flow::Bucket))));
   const std::initializer_list<std::tuple<const char*, BpfMap AgentMapSet::*, MapDefinition>> rows{
@@ -53,17 +53,34 @@ Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
       {"declined_frame", &AgentMapSet::declined_frame, define_per_cpu_value<std::uint32_t>()},
       {"first_packets", &AgentMapSet::first_packets,
        define_array<FirstPacketRecord>(kFirstPacketCapacity)},
+      {"external_path", &AgentMapSet::external_path, define_array<ExternalPathState>(1)},
       {"events", &AgentMapSet::events, {BPF_MAP_TYPE_RINGBUF, 0, 0, kEventRingSize}}};
   AgentMapSet maps;
   for (auto [name, member, definition] : rows) {
     definition.name = name;
-    BLOCKNAT_ASSIGN_OR_RETURN(
-        map, pins ? BpfMap::open_or_create(*pins, kPinPrefix + std::string(name), definition)
-                  : BpfMap::create(definition));
+    BLOCKNAT_ASSIGN_OR_RETURN(map, open(AgentMapSet::kPinPrefix + std::string(name), definition));
     maps.descriptors[name] = map.get_descriptor();
     maps.*member = std::move(map);
   }
   return maps;
+}
+
+}  // namespace
+
+Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
+  Result<AgentMapSet> maps = open_maps([&](const std::string& name, const MapDefinition& map) {
+    return pins ? BpfMap::open_or_create(*pins, name, map) : BpfMap::create(map);
+  });
+  if (maps) {
+    track_key_versions(*maps);
+  }
+  return maps;
+}
+
+Result<AgentMapSet> AgentMapSet::find(const PinDirectory& pins) {
+  return open_maps([&](const std::string& name, const MapDefinition& /*definition*/) {
+    return BpfMap::open(pins, name);
+  });
 }
 
 }  // namespace blocknat::fastpath

@@ -14,6 +14,8 @@ struct AgentMapSet {
 
   /// Creates the maps that `pins` lacks. Without `pins`, every map is new and ends with the result.
   static Result<AgentMapSet> open(const std::optional<PinDirectory>& pins);
+  /// For another process than the agent. Fails if `pins` lacks a map.
+  static Result<AgentMapSet> find(const PinDirectory& pins);
 
   /// Keyed by the maps' names in the programs.
   std::map<std::string, int> descriptors;
@@ -33,6 +35,7 @@ struct AgentMapSet {
   BpfMap declined_frame;
   BpfMap events;
   BpfMap first_packets;
+  BpfMap external_path;
 };
 
 }  // namespace blocknat::fastpath

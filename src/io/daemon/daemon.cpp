@@ -70,11 +70,15 @@ Status prepare_directories(const DaemonOptions& options) {
 
 }  // namespace
 
-void add_daemon_options(CLI::App& app, DaemonOptions& options) {
+void add_config_options(CLI::App& app) {
   app.set_version_flag("--version", get_version());
   app.set_config("--config", "", "File of options, one 'name = value' per line");
   app.config_formatter(std::make_shared<ConfigFileReader>(app));
   app.allow_config_extras(false);
+}
+
+void add_daemon_options(CLI::App& app, DaemonOptions& options) {
+  add_config_options(app);
   app.add_option("--credentials", options.credentials_directory,
                  "Directory with ca.crt, node.crt and node.key")
       ->required();

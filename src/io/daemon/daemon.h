@@ -28,6 +28,9 @@ struct DaemonOptions {
   std::vector<unsigned> background_cpus;
 };
 
+/// Adds --config and --version.
+void add_config_options(CLI::App& app);
+
 /// Adds --config, --credentials, --data-directory, --metrics, --log-level, --link-faults,
 /// --background-cpus and --version.
 void add_daemon_options(CLI::App& app, DaemonOptions& options);

@@ -93,9 +93,14 @@ Status make_device_persistent(int descriptor, const std::string& name) {
   return {};
 }
 
-Result<FileDescriptor> open_tap_device(const std::string& name) {
+Result<FileDescriptor> open_transient_tap_device(const std::string& name) {
   BLOCKNAT_ASSIGN_OR_RETURN(descriptor, open_virtual_device(name, IFF_TAP));
   BLOCKNAT_RETURN_IF_ERROR(set_interface_up(name));
+  return std::move(descriptor);
+}
+
+Result<FileDescriptor> open_tap_device(const std::string& name) {
+  BLOCKNAT_ASSIGN_OR_RETURN(descriptor, open_transient_tap_device(name));
   BLOCKNAT_RETURN_IF_ERROR(make_device_persistent(descriptor.get(), name));
   return std::move(descriptor);
 }

@@ -21,6 +21,9 @@ Result<FileDescriptor> open_tun_device(const std::string& name, bool is_multi_qu
 /// Makes the TUN or TAP device `name` of `descriptor` remain after its descriptors are closed.
 Status make_device_persistent(int descriptor, const std::string& name);
 
+/// Like open_tun_device, for a TAP device. Sets the device up.
+Result<FileDescriptor> open_transient_tap_device(const std::string& name);
+
 /// Like open_tun_device, for a TAP device that persists after the descriptor is closed, so that
 /// its bridge membership survives a restart. Sets the device up.
 Result<FileDescriptor> open_tap_device(const std::string& name);

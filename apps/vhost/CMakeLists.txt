@@ -1,0 +1,6 @@
+if(NOT BLOCKNAT_BUILD_VHOST)
+  return()
+endif()
+add_executable(blocknat-vhost main.cpp vhost_daemon.cpp)
+target_link_libraries(blocknat-vhost PRIVATE blocknat_base blocknat_vhost_uplink)
+add_dependencies(programs blocknat-vhost)

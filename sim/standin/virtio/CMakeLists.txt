@@ -1,0 +1,1 @@
+blocknat_add_library(standin_virtio DEPENDS blocknat_device blocknat_io)

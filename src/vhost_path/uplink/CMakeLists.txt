@@ -1,0 +1,7 @@
+if(NOT BLOCKNAT_BUILD_VHOST)
+  return()
+endif()
+include(${PROJECT_SOURCE_DIR}/cmake/dpdk.cmake)
+pkg_check_modules(libxdp REQUIRED IMPORTED_TARGET GLOBAL libxdp)
+blocknat_add_library(vhost_uplink DEPENDS blocknat_vhost_path)
+target_link_libraries(blocknat_vhost_uplink PRIVATE dpdk::dpdk PkgConfig::libxdp)

@@ -1,0 +1,1 @@
+blocknat_add_test(vhost_path DEPENDS blocknat_vhost_path)
