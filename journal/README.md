@@ -42,6 +42,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Host rules](decisions/host-policy.md): each VM takes the fastest path that applies the host's firewall and qdiscs.
 - [One forwarding decision](decisions/forwarding-decision.md): every packet path calls the same checks, and `Vm` is split by job.
 - [Kernel fast path](decisions/kernel-fast-path.md): tc programs forward TCP and UDP on hosts and borders.
+- [Offloads in the tunnel](decisions/tunnel-offloads.md): UDP segments stay in the kernel, a veth pair merges TCP replies, and OVN can share the port.
 - [Opening flows in the kernel](decisions/kernel-flow-opening.md): a first packet does not visit the daemon.
 - [User-space packet path](decisions/agent-device-path.md): offloads end at the port, so the cores see ordinary packets.
 - [Persistent memory](decisions/agent-restart.md): flows live in pinned maps, and outlive the process.

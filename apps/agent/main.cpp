@@ -61,7 +61,7 @@ Status erase_memory(const Configuration& configuration) {
   BLOCKNAT_ASSIGN_OR_RETURN(memory, AgentMemory::open(configuration.memory, -1));
   erase_memory_keeping_usage(*memory, configuration.data_directory,
                              configuration.credentials.front().get_identity().name);
-  return {};
+  return fastpath::ReplyMerger::delete_pair(configuration.underlay.address);
 }
 
 Status run_agent(const AgentOptions& options, CommandLine command_line) {

@@ -14,9 +14,10 @@ BINARY_DIRECTORY = pathlib.Path(__file__).resolve().parents[2] / "build/bin"
 SYSTEMS = {"blocknat": 52, "blocknat-user": 52, "snat": 0, "snat-vxlan": 50}
 PORTS_PER_ADDRESS = 64512
 
+# An interface named vnetN would stay pinned to the MAC address of the development cluster's own guest.
 REGION = """
 gateways: [{name: shop, tenant: acme, addresses: [203.0.113.1], %s}]
-vms: [{name: vm, gateway: shop, host: host-0, address: 10.0.0.5, interface: vnet0}]
+vms: [{name: vm, gateway: shop, host: host-0, address: 10.0.0.5, interface: guest0}]
 """
 # nat_load has the same two addresses.
 VM_MAC_ADDRESS = "02:00:00:00:00:01"
@@ -56,7 +57,7 @@ PATHS = {
 }
 TAP_DEVICE_PATHS = PATHS | {
     "direct": (PathEnd("router", "direct", is_tap_device=True), PATHS["direct"][1]),
-    "hypervisor": (PathEnd("host-0", "vnet0", is_tap_device=True), PATHS["hypervisor"][1]),
+    "hypervisor": (PathEnd("host-0", "guest0", is_tap_device=True), PATHS["hypervisor"][1]),
 }
 
 
@@ -71,8 +72,9 @@ class Settings:
 
 
 class Testbed:
-    def __init__(self, directory: str, system: str) -> None:
+    def __init__(self, directory: str, system: str, program_directory: pathlib.Path = BINARY_DIRECTORY) -> None:
         self.system = system
+        self.program = program_directory / "blocknat"
         self.paths = PATHS
         self.environment = {**os.environ, "BLOCKNAT_DEV_DIR": directory}
         self.namespace_paths: dict[str, str] = {}
@@ -80,24 +82,27 @@ class Testbed:
         self.daemon_ids: dict[str, int] = {}
 
     def run_dev(self, *arguments: object, input_text: str = "") -> str:
-        return subprocess.run([BINARY_DIRECTORY / "blocknat", "dev", *map(str, arguments)], env=self.environment,
+        return subprocess.run([self.program, "dev", *map(str, arguments)], env=self.environment,
                               input=input_text, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def run_shell(self, namespace: str, script: str) -> str:
         return self.run_dev("exec", namespace, "--", "sh", "-e", input_text=script)
 
-    def start(self, settings: Settings) -> None:
+    def start_nodes(self, manifest_prefix: str, gateway_fields: str) -> None:
         mode = "on" if self.system == "blocknat" else "off"
         self.run_dev("up", "--hosts=1", "--borders=1", "--controllers=1", "--file=-",
                      f"--agent-argument=--fast-path={mode}", f"--border-argument=--fast-path={mode}",
-                     input_text=REGION % settings.gateway_fields)
-        for namespace in ("vm", "host-0", "underlay", "router"):
+                     input_text=manifest_prefix + REGION % gateway_fields)
+        for namespace in ("vm", "host-0", "underlay", "router", "internet"):
             process_id = self.run_shell(namespace, "sleep infinity >/dev/null 2>&1 & echo $!").strip()
             self.namespace_paths[namespace] = f"/proc/{process_id}/ns/net"
+
+    def start(self, settings: Settings) -> None:
+        self.start_nodes("", settings.gateway_fields)
         if settings.has_tap_device:
             self.paths = TAP_DEVICE_PATHS
-            self.run_shell("host-0", "ip link delete vnet0")
-            for namespace, device in (("host-0", "vnet0"), ("router", "direct")):
+            self.run_shell("host-0", "ip link delete guest0")
+            for namespace, device in (("host-0", "guest0"), ("router", "direct")):
                 self.run_shell(namespace, f"""
                     ip tuntap add {device} mode tap
                     tc qdisc add dev {device} root noqueue
@@ -109,6 +114,9 @@ class Testbed:
             if not client.is_tap_device:
                 self.end_path_at(client, address_offset=12)
             self.end_path_at(server, address_offset=16)
+        self.select_nat()
+
+    def select_nat(self) -> None:
         nodes = {node["name"]: node for node in json.loads(self.run_dev("nodes", "-o", "json"))}
         if self.system.startswith("blocknat"):
             self.daemon_ids = {"hypervisor": nodes["host-0"]["pid"], "border": nodes["border-0"]["pid"]}
@@ -129,10 +137,10 @@ class Testbed:
                     ip address add 172.16.0.{index}/30 dev tunnel""")
             host_address, border_address = "172.16.0.1", "172.16.0.2"
         self.run_shell("host-0", f"""
-            ip link set vnet0 address {GATEWAY_MAC_ADDRESS}
-            ip address add 169.254.1.1/32 dev vnet0
-            ip route add 10.0.0.5 dev vnet0
-            ip neighbor add 10.0.0.5 lladdr {VM_MAC_ADDRESS} dev vnet0
+            ip link set guest0 address {GATEWAY_MAC_ADDRESS}
+            ip address add 169.254.1.1/32 dev guest0
+            ip route add 10.0.0.5 dev guest0
+            ip neighbor add 10.0.0.5 lladdr {VM_MAC_ADDRESS} dev guest0
             ip route add default via {border_address}
             echo 1 >/proc/sys/net/ipv4/ip_forward
             echo 0 >/proc/sys/net/ipv4/ip_early_demux

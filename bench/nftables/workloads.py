@@ -170,7 +170,7 @@ class Benchmark:
         for generator in self.generators:
             generator.process.communicate()  # Its sockets would see every packet.
             generator.schedule_daemons(CPUS, os.SCHED_OTHER)
-            generator.testbed.run_shell("host-0", "ip neighbor flush dev vnet0 nud permanent")
+            generator.testbed.run_shell("host-0", "ip neighbor flush dev guest0 nud permanent")
             generator.testbed.run_shell("internet",
                                         "iperf3 --server --daemon; until ss -Hltn | grep -q 5201; do :; done")
         for name, option in (("upload", ""), ("download", "--reverse")) * 2 * self.round_count:

@@ -150,6 +150,9 @@ void FastPathDriver::poll_counters() {
   if (std::exchange(packet_count_, packet_count) != packet_count) {
     last_traffic_time_ = last_poll_time_;
     core_.handle_kernel_traffic(0, last_poll_time_);
+    if (fastpath::ReplyMerger* merger = fast_path_.get_reply_merger()) {
+      merger->check_demand(loader_, last_poll_time_);
+    }
     const std::uint64_t lost_count =
         maps.program_counters.sum_counters<fastpath::ProgramCounters>().lost_flow_events;
     std::uint64_t& reported_count =

@@ -17,18 +17,21 @@ constexpr std::size_t kSegmentedPacketSize = 1280;
 }  // namespace
 
 bool has_partial_checksum(std::span<const std::uint8_t> packet) {
-  ParsedPacket parsed;
-  if (parse_packet(packet, parsed) != ParseStatus::Ok || parsed.protocol == IpProtocol::Icmp ||
-      parsed.is_fragment || parsed.total_length != packet.size() ||
-      parsed.ip_header_length != sizeof(Ipv4Header)) {
+  if (packet.size() < sizeof(Ipv4Header) + sizeof(UdpHeader)) {
     return false;
   }
   const auto& ip = view_header<Ipv4Header>(packet.data());
-  const std::uint8_t* transport = &packet[sizeof(Ipv4Header)];
-  const std::uint16_t checksum = parsed.protocol == IpProtocol::Tcp
-                                     ? view_header<TcpHeader>(transport).checksum
-                                     : view_header<UdpHeader>(transport).checksum;
-  return checksum == sum_pseudo_header(ip);
+  const std::size_t offset =
+      sizeof(Ipv4Header) + (ip.protocol == IpProtocol::Tcp ? offsetof(TcpHeader, checksum)
+                                                           : offsetof(UdpHeader, checksum));
+  // Few packets pass these checks, which cost less than parsing.
+  if (ip.total_length.get() != packet.size() || offset + sizeof(std::uint16_t) > packet.size() ||
+      view_header<BigEndian<std::uint16_t>>(&packet[offset]).raw != sum_pseudo_header(ip)) {
+    return false;
+  }
+  ParsedPacket parsed;
+  return parse_packet(packet, parsed) == ParseStatus::Ok && parsed.protocol != IpProtocol::Icmp &&
+         !parsed.is_fragment && parsed.ip_header_length == sizeof(Ipv4Header);
 }
 
 void OffloadExpander::expand_datagrams(std::span<const Datagram> datagrams,
@@ -36,7 +39,7 @@ void OffloadExpander::expand_datagrams(std::span<const Datagram> datagrams,
   std::size_t first_unhandled = 0;
   for (std::size_t index = 0; index < datagrams.size(); ++index) {
     const Datagram& datagram = datagrams[index];
-    if (datagram.peer.port < kFirstEntropyPort || datagram.bytes.size() < tunnel::kDataHeaderSize) {
+    if (datagram.bytes.size() < tunnel::kDataHeaderSize) {
       continue;
     }
     const std::span<std::uint8_t> packet = datagram.bytes.subspan(tunnel::kDataHeaderSize);

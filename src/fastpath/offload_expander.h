@@ -16,6 +16,7 @@ bool has_partial_checksum(std::span<const std::uint8_t> packet);
 ///
 /// A NIC completes the inner checksum and splits a large TCP packet before they reach the wire.
 /// Between virtual devices (veth, virtio) nothing does, and a UDP socket does not report them.
+/// A Geneve device on the tunnel's port also merges the frames of any sender in that way.
 /// Every daemon on a real network therefore needs this, whether or not its own fast path is on.
 class OffloadExpander {
  public:

@@ -64,6 +64,26 @@ TEST_F(AgentProgramTest, ReplyNeedsAMemberBorderThisHostAndTheLease) {
   EXPECT_FALSE(forwards_flow());
 }
 
+TEST_F(AgentProgramTest, MergedReplyReachesOnlyTheGuestForWhichItWasTranslated) {
+  open_flow();
+  const auto ports = agent_->get_maps().vm_ports.get_elements<VmPort>();
+  const auto port = std::ranges::find(ports, 1, &VmPort::vm_id);
+  const std::array<std::uint32_t, 3> label{0, static_cast<std::uint32_t>(port - ports.begin()),
+                                           port->version};
+  const auto addresses = std::bit_cast<std::array<MacAddress, 2>>(label);
+  const auto deliver_reply = [&] {
+    return run_program(agent_->get_programs(), "deliver_merged", kUnderlayInterface,
+                       {addresses[0], addresses[1], make_datagram(kServer, {kVmAddress, 5000})});
+  };
+  EXPECT_EQ(deliver_reply().value_or(Frame{}).destination, get_vm_mac_address(0));
+
+  agent_->fast_path->disable_vm(VmId(1));
+  EXPECT_FALSE(deliver_reply());
+  agent_->fast_path->refresh_vm(VmId(1));
+  ASSERT_TRUE(forwards_reply(reply_));
+  EXPECT_FALSE(deliver_reply());
+}
+
 Bytes make_echo_datagram(Endpoint source, Endpoint destination,
                          const std::vector<tunnel::Echo>& echoes) {
   RecordingSink sink;

@@ -24,3 +24,5 @@ These designs were considered and not built:
 | Keep the TAP's carrier | Another process would have to hold its descriptor. |
 
 **Tests.** The three tests `*_while_the_agent_is_dead` of `test_agent_packet_loss.py`, of which two are expected failures.
+
+**Later.** [UDP segments now take the tunnel](../../decisions/tunnel-offloads.md), with or without the agent. Only the `tap:` case is open.

@@ -83,11 +83,8 @@ constexpr bool has_udp_segments(const PacketAccessor auto& packet) {
 /// Returns the `segment_count` of choose_identification, or 0 if the packet keeps its own value.
 constexpr uint32_t count_identifications(const PacketAccessor auto& packet) {
   // A guest can ask for fragments instead of segments, and Linux then ignores the DF bit.
-  if (has_udp_segments(packet)) {
-    return 1;
-  }
   if (!needs_identification(packet.has_dont_fragment(), packet.get_length())) [[likely]] {
-    return 0;
+    return has_udp_segments(packet) ? 1 : 0;
   }
   // A guest's own count of the segments is not trusted.
   const uint32_t segment_size = packet.get_segment_size();

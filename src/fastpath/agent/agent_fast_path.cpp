@@ -81,6 +81,9 @@ AgentFastPath::AgentFastPath(const PinDirectory& pins, AgentMapSet maps,
 }
 
 void AgentFastPath::set_programs(BpfObject programs) {
+  programs.get_array<ProgramSettings>("program_settings").front().socket_port =
+      to_wire(options_.socket_port);
+  reply_merger_.emplace(programs, options_.underlay.address, attachments_);
   std::unique_lock lock(mutex_);
   programs_ = std::move(programs);
   const std::set<unsigned> underlay_interfaces = underlay_interfaces_;

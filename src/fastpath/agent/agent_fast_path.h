@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "fastpath/agent/border_routes.h"
+#include "fastpath/agent/reply_merger.h"
 #include "fastpath/attachments.h"
 #include "fastpath/bpf/host_watch.h"
 #include "fastpath/bpf_object.h"
@@ -16,6 +17,8 @@ struct AgentFastPathOptions {
   /// See nat::TranslatorOptions.
   std::uint32_t tunnel_mtu = 1500;
   std::uint32_t vm_mtu = 1500;
+  /// See ProgramSettings.
+  std::uint16_t socket_port = 0;
 };
 
 struct VmAttachment {
@@ -80,7 +83,8 @@ class AgentFastPath {
   /// After `deadline`, the programs refuse the connections for which they need the daemon.
   void set_daemon_deadline(MonotonicTime deadline);
 
-  /// Returns null until set_programs.
+  /// Both return null until set_programs.
+  ReplyMerger* get_reply_merger() { return reply_merger_ ? &*reply_merger_ : nullptr; }
   const BpfObject* get_programs() const { return programs_ ? &*programs_ : nullptr; }
   /// Returns the number of attachments that have failed and are being retried.
   std::size_t get_failure_count() const {
@@ -116,6 +120,7 @@ class AgentFastPath {
   std::set<unsigned> underlay_interfaces_;
   std::optional<BpfObject> programs_;
   Attachments attachments_;
+  std::optional<ReplyMerger> reply_merger_;
   BorderRoutes border_routes_;
 };
 

@@ -5,8 +5,11 @@
 #include "agent/flow/forwarding.h"
 #include "fastpath/bpf/flow_access.h"
 #include "fastpath/bpf/frame.h"
+#include "fastpath/bpf/program_settings.h"
 
 BLOCKNAT_SHARED_MAP(settings_map, uint32_t, blocknat::fastpath::AgentSettings);
+BLOCKNAT_BPF_MAP(program_settings, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::ProgramSettings, 1,
+                 BPF_F_MMAPABLE);
 // Keyed by underlay address.
 BLOCKNAT_SHARED_MAP(borders, uint32_t, bool);
 

@@ -3,6 +3,7 @@
 
 #include "fastpath/bpf/guest_frame.h"
 #include "fastpath/bpf/inbound_packet.h"
+#include "fastpath/bpf/shared_port.h"
 
 using namespace blocknat;
 using namespace blocknat::fastpath;
@@ -48,29 +49,14 @@ BLOCKNAT_TC_PROGRAM int forward_inbound(__sk_buff* context) {
       !prepare_ipv4_frame(buffer, kInnerPacketOffset + sizeof(PacketHeaders))) {
     return kContinue;
   }
-  const TunnelHeaders* outer =
-      find_tunnel_headers(buffer, settings->underlay_address, settings->underlay_port);
-  PacketState* state = outer != nullptr ? find_element(packet_state, 0) : nullptr;
-  if (state == nullptr) {
-    return handle_control_datagram(buffer, *settings);
-  }
-  state->context.lease_id = outer->data.get_lease_id();
-  const LeaseOwners* owners = find_element(lease_owners, state->context.lease_id);
-  if (owners == nullptr || outer->data.get_host_id() != settings->host_id ||
-      !is_border(*settings, outer->ip.source)) {
-    return pass_to_daemon(SlowPathReason::UnknownSender);
-  }
-  if (!read_packet<Direction::Inbound>(buffer, *state)) {
-    return pass_to_daemon(SlowPathReason::PacketType);
-  }
-#pragma nounroll
-  for (const uint16_t& vm_index : owners->vm_indexes) {
-    if (vm_index == 0) {
-      break;
-    }
-    if (const int verdict = handle_reply(buffer, *settings, vm_index, *state); verdict != kNoFlow) {
-      return verdict;
-    }
-  }
-  return pass_to_daemon(SlowPathReason::NoFlow);
+  const int verdict = handle_underlay_packet(buffer, *settings);
+  return verdict == kContinue ? assign_daemon_socket(context) : verdict;
+}
+
+/// Runs on the packets that leave the veth pair of a ReplyMerger.
+BLOCKNAT_TC_PROGRAM int deliver_merged(__sk_buff* context) {
+  ProgramSettings* settings = find_element(program_settings, 0);
+  PacketState* state = find_element(packet_state, 0);
+  return settings != nullptr && state != nullptr ? handle_merged_reply(*context, *settings, *state)
+                                                 : kDrop;
 }

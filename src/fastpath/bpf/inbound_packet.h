@@ -5,7 +5,9 @@
 #include "fastpath/bpf/bandwidth_limit.h"
 #include "fastpath/bpf/control_frames.h"
 #include "fastpath/bpf/packet_input.h"
+#include "fastpath/bpf/reply_merging.h"
 #include "fastpath/bpf/stale_peer.h"
+#include "fastpath/bpf/udp_segments.h"
 
 BLOCKNAT_SHARED_MAP(lease_owners, uint64_t, blocknat::fastpath::LeaseOwners);
 
@@ -16,6 +18,14 @@ BLOCKNAT_BPF_FUNCTION int track_inbound(flow::Context* context) {
   const flow::VmState* vm = context != nullptr ? flow::find_vm_state(*context) : nullptr;
   return static_cast<int>(vm != nullptr ? flow::track_packet<Direction::Inbound>(*context, *vm)
                                         : flow::Verdict::Contended);
+}
+
+/// Returns false if only the daemon can handle the packet in a tunnel data frame.
+inline bool read_reply(__sk_buff& buffer, PacketState& state) {
+  return read_packet<Direction::Inbound>(buffer, state) &&
+         (!flow::has_udp_segments(BufferPacket{buffer, state}) ||
+          (can_translate_udp_segments<Direction::Inbound>(buffer, state) &&
+           can_decapsulate_udp_segments(buffer)));
 }
 
 /// The result of handle_reply if the VM has no flow for the packet. It is no verdict of a tc
@@ -63,7 +73,7 @@ inline int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32
     return drop_packet();
   }
   count_forwarded_packet<Direction::Inbound>(buffer, state, *vm);
-  return send_to_vm(buffer, state.interface);
+  return send_reply(buffer, state);
 }
 
 /// Handles a packet from the underlay that is no single data frame.
@@ -77,6 +87,35 @@ inline int handle_control_datagram(__sk_buff& buffer, AgentSettings& settings) {
     return kContinue;
   }
   return is_kernel_echo(*datagram) ? return_to_sender(buffer, *datagram) : kContinue;
+}
+
+/// Handles an IPv4 frame from the underlay.
+inline int handle_underlay_packet(__sk_buff& buffer, AgentSettings& settings) {
+  const TunnelHeaders* outer =
+      find_tunnel_headers(buffer, settings.underlay_address, settings.underlay_port);
+  PacketState* state = outer != nullptr ? find_element(packet_state, 0) : nullptr;
+  if (state == nullptr) {
+    return handle_control_datagram(buffer, settings);
+  }
+  state->context.lease_id = outer->data.get_lease_id();
+  const LeaseOwners* owners = find_element(lease_owners, state->context.lease_id);
+  if (owners == nullptr || outer->data.get_host_id() != settings.host_id ||
+      !is_border(settings, outer->ip.source)) {
+    return pass_to_daemon(SlowPathReason::UnknownSender);
+  }
+  if (!read_reply(buffer, *state)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
+  }
+#pragma nounroll
+  for (const uint16_t& vm_index : owners->vm_indexes) {
+    if (vm_index == 0) {
+      break;
+    }
+    if (const int verdict = handle_reply(buffer, settings, vm_index, *state); verdict != kNoFlow) {
+      return verdict;
+    }
+  }
+  return pass_to_daemon(SlowPathReason::NoFlow);
 }
 
 }  // namespace blocknat::fastpath

@@ -5,6 +5,7 @@
 // nor a NIC that parses headers would find it.
 
 #include "fastpath/bpf/checksum_offload.h"
+#include "fastpath/bpf/udp_segments.h"
 
 namespace blocknat::fastpath {
 
@@ -110,6 +111,10 @@ inline bool may_have_inner_partial_checksum(__sk_buff& buffer) {
     return false;
   }
   const uint32_t packet_length = ip->total_length.get();
+  if (get_segment_size(buffer) != 0) {
+    return !has_pseudo_header_sum(buffer, kEthernetHeaderSize) ||
+           !can_encapsulate_udp_segments(buffer);
+  }
   if (!has_pending_checksum(buffer)) {
     return false;
   }

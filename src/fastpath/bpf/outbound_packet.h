@@ -9,6 +9,7 @@
 #include "fastpath/bpf/packet_input.h"
 #include "fastpath/bpf/packet_order.h"
 #include "fastpath/bpf/port_access.h"
+#include "fastpath/bpf/udp_segments.h"
 
 // Keyed by public address, in host byte order.
 BLOCKNAT_SHARED_MAP(direct_addresses, uint32_t, bool);
@@ -82,13 +83,12 @@ inline const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSett
   return is_direct ? &next_hop : nullptr;
 }
 
-/// Returns true if a UDP packet with segmentation offload could go straight to the fabric. It never
-/// takes the tunnel, where a border behind virtual devices would receive it unsplit.
-inline bool can_send_udp_segments(const __sk_buff& buffer, const AgentSettings& settings,
-                                  const PacketState& state) {
-  // The device numbers the segments itself, and each DNS query must be counted.
-  return settings.egress_deadline_ns != 0 && state.has_dont_fragment &&
-         !state.context.key.is_dns() && has_pseudo_header_sum(buffer, kEthernetHeaderSize);
+/// `direct_route` is a result of find_direct_route.
+inline bool can_route_udp_segments(__sk_buff& buffer, const PacketState& state,
+                                   const NextHop* direct_route) {
+  // The segments of a guest's own tunnel have further headers, and only its MTU bounds them.
+  return direct_route != nullptr ? direct_route->mtu >= state.interface.max_packet_size
+                                 : can_encapsulate_udp_segments(buffer);
 }
 
 /// Returns false if only the daemon can make the packet safe to fragment.
@@ -138,7 +138,7 @@ inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const Vm
     return pass_to_daemon(SlowPathReason::PacketType);
   }
   const bool has_udp_segments = flow::has_udp_segments(BufferPacket{buffer, state});
-  if (has_udp_segments && !can_send_udp_segments(buffer, settings, state)) {
+  if (has_udp_segments && !can_translate_udp_segments<Direction::Outbound>(buffer, state)) {
     return divert_to_daemon(buffer, state);
   }
   flow::VmState* vm = find_attached_vm(port, state);
@@ -180,9 +180,7 @@ inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const Vm
     return handle_missing_flow(buffer, settings, state, decision);
   }
   const NextHop* next_hop = find_direct_route(buffer, settings, state, flow_hash);
-  // The segments of a guest's own tunnel have further headers, and only its MTU bounds them.
-  if (has_udp_segments &&
-      (next_hop == nullptr || next_hop->mtu < state.interface.max_packet_size)) {
+  if (has_udp_segments && !can_route_udp_segments(buffer, state, next_hop)) {
     return divert_to_daemon(buffer, state);
   }
   if (!is_port_unchanged(port, state)) {

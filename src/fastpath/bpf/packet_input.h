@@ -13,7 +13,7 @@ template <Direction PacketDirection>
 bool read_packet(__sk_buff& buffer, PacketState& state) {
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
   const PacketHeaders* packet =
-      find_transport_packet(buffer, kOffset, PacketDirection == Direction::Outbound);
+      find_transport_packet(buffer, kOffset, /*allows_udp_segments=*/true);
   if (packet == nullptr) {
     return false;
   }
@@ -46,6 +46,14 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   state.transport_header_length = packet->tcp.get_header_length();
   return !flow::needs_tcp_options(context.segment.flags) ||
          load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
+}
+
+/// Returns false if the daemon must split a UDP packet with segmentation offload, on any route.
+template <Direction PacketDirection>
+bool can_translate_udp_segments(const __sk_buff& buffer, const PacketState& state) {
+  // Each DNS query and answer must be counted.
+  return !state.context.key.is_dns() &&
+         has_pseudo_header_sum(buffer, kPacketOffset<PacketDirection>);
 }
 
 template <Direction PacketDirection>

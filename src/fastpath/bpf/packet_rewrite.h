@@ -69,6 +69,10 @@ ChecksumDeltas rewrite_headers(PacketHeaders& packet, flow::Context& context,
 /// Returns true if the packet's own checksum is left to a device.
 template <Direction PacketDirection>
 bool is_checksum_partial(__sk_buff& buffer) {
+  // A Geneve device on the tunnel's port also merges the frames of a border's UDP socket.
+  if (PacketDirection == Direction::Inbound && get_segment_size(buffer) != 0) {
+    return has_pending_checksum(buffer);
+  }
   // Only a field that holds the pseudo-header's sum can be partial, so most packets need no helper.
   if (get_segment_size(buffer) == 0 &&
       !has_pseudo_header_sum(buffer, kPacketOffset<PacketDirection>)) {

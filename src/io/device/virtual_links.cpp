@@ -61,6 +61,10 @@ Result<VethPair> create_veth_pair(const VethPairOptions& options) {
     mnl_attr_put_strz(message, IFLA_IFNAME, name.c_str());
     mnl_attr_put_u32(message, IFLA_MTU, options.mtu);
     mnl_attr_put(message, IFLA_ADDRESS, kHighestMacAddress.size(), kHighestMacAddress.data());
+    if (options.queue_count != 0) {
+      mnl_attr_put_u32(message, IFLA_NUM_TX_QUEUES, options.queue_count);
+      mnl_attr_put_u32(message, IFLA_NUM_RX_QUEUES, options.queue_count);
+    }
   };
   describe_end(options.name);
   if (options.bridge_index != 0) {

@@ -15,6 +15,8 @@ struct VethPairOptions {
   unsigned mtu = 1500;
   /// The bridge of which `name` becomes a port, or 0.
   unsigned bridge_index = 0;
+  /// Of each end, in each direction, or 0 for the kernel's default.
+  unsigned queue_count = 0;
 };
 
 struct VethPair {

@@ -121,7 +121,6 @@ def test_traffic_between_bridged_vms_is_not_counted_as_lost(cluster):
     assert_fixed(drop_count == 0, f"{drop_count} frames were counted as interface_overload")
 
 
-@mark_known_bug("N25", "UDP with segmentation offload needs the agent")
 def test_udp_segments_pass_while_the_agent_is_dead(cluster):
     flow = open_kernel_flow(cluster)
     kill_agent(cluster)
@@ -130,7 +129,7 @@ def test_udp_segments_pass_while_the_agent_is_dead(cluster):
     flow.client.sendmsg([b"segment!" * 10], [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", 8))], 0,
                         flow.server.getsockname())
 
-    assert_fixed(receive_token(flow.server, b"segment!", timeout=2), "no segment arrived")
+    assert receive_token(flow.server, b"segment!", timeout=2)
 
 
 @mark_known_bug("N25", "the TAP of a tap: VM has no carrier without the agent")

@@ -1,0 +1,119 @@
+"""UDP segmentation offload in the tunnel, and the merging of TCP replies."""
+
+import json
+import os
+import socket
+
+import pytest
+
+from dev_cluster import KERNEL_VERSION, wait_until
+from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact
+
+pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 1), reason="the fast path requires Linux 6.1")
+
+UDP_SEGMENT, IP_MTU_DISCOVER, IP_PMTUDISC_DO, SO_RCVBUFFORCE = 103, 10, 2, 33
+SEGMENT_SIZE_LISTS = [1350] * 45, [1200, 1200, 5], [512, 1], [20] * 30
+
+
+def start_cluster(create_cluster, *arguments):
+    return create_cluster().start("--controllers=1", "--borders=1", "--hosts=1", *arguments)
+
+
+def set_segmentation_offload(cluster, namespace, state):
+    """With "off", the namespace's packets leave as they would on a wire."""
+    features = ["tso", "tx-udp-segmentation", "tx-udp_tnl-segmentation", "tx-udp_tnl-csum-segmentation"]
+    cluster.run_in(namespace, "ethtool", "--offload", "eth0", *(word for name in features for word in (name, state)))
+
+
+def open_udp_flow(cluster):
+    """Returns the connected sockets of vm-0 and of a server, which set DF as QUIC does."""
+    client, server = (cluster.create_socket(name, socket.SOCK_DGRAM) for name in ("vm-0", "internet"))
+    server.bind((SERVER_ADDRESS, 0))
+    client.connect(server.getsockname())
+    client.send(b"request")
+    server.connect(server.recvfrom(100)[1])
+    for end in client, server:
+        end.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO)
+        end.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 << 20)
+    return client, server
+
+
+def assert_segments_arrive(sender, receiver, sizes):
+    segments = list(map(os.urandom, sizes))
+    sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, sizes[0])
+    sender.send(b"".join(segments))
+    assert [receiver.recv(2000) for _ in segments] == segments
+
+
+def count_daemon_packets(cluster, sender, receiver):
+    """Returns how many packets the agent and the border's daemon handle while segments of several sizes pass."""
+    def read_counts():
+        return (cluster.get_metric("host-0", "blocknat_agent_packets_total"),
+                cluster.get_metric("border-0", "blocknat_border_packets_total"))
+
+    initial_counts = read_counts()
+    for sizes in SEGMENT_SIZE_LISTS:
+        assert_segments_arrive(sender, receiver, sizes)
+    return [count - initial_count for count, initial_count in zip(read_counts(), initial_counts)]
+
+
+@pytest.mark.parametrize("border_mode", ["on", "off"])
+def test_udp_segments_need_no_agent(create_cluster, border_mode):
+    cluster = start_cluster(create_cluster, f"--border-argument=--fast-path={border_mode}")
+    client, server = open_udp_flow(cluster)
+
+    wait_until(lambda: count_daemon_packets(cluster, client, server)[0] == 0)
+    count_daemon_packets(cluster, server, client)
+
+    cluster.run_cli("dev", "kill", "host-0")
+    for state in "on", "off":
+        set_segmentation_offload(cluster, "host-0", state)
+        for sizes in SEGMENT_SIZE_LISTS:
+            assert_segments_arrive(client, server, sizes)
+    assert cluster.get_metric("border-0", "blocknat_border_drops_total") == 0
+
+
+@pytest.mark.skipif(KERNEL_VERSION < (7, 3), reason="the kernel may lack BPF_F_ADJ_ROOM_DECAP_L4_UDP")
+def test_udp_segments_cross_a_virtual_underlay_without_a_daemon(create_cluster):
+    cluster = start_cluster(create_cluster)
+    client, server = open_udp_flow(cluster)
+
+    wait_until(lambda: count_daemon_packets(cluster, client, server) == [0, 0])
+    wait_until(lambda: count_daemon_packets(cluster, server, client) == [0, 0])
+
+
+def test_tcp_replies_reach_the_guest_merged(create_cluster):
+    cluster = start_cluster(create_cluster)
+    set_segmentation_offload(cluster, "border-0", "off")
+    # Like a NIC, the host's interface then receives in batches.
+    cluster.run_in("underlay", "sh", "-ec", "for port in /sys/class/net/port*; do ethtool -K ${port##*/} tso off; done")
+    cluster.run_in("host-0", "ethtool", "--offload", "eth0", "gro", "on")
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
+
+    def list_links(namespace):
+        return json.loads(cluster.run_in(namespace, "ip", "-json", "-stats", "link").stdout)
+
+    def count_received_packets(namespace, prefix):
+        return sum(link["stats64"]["rx"]["packets"] for link in list_links(namespace)
+                   if link["ifname"].startswith(prefix))
+
+    def are_replies_merged():
+        initial_counts = count_received_packets("host-0", "bngrp"), count_received_packets("vm-0", "eth0")
+        assert_bulk_transfer_is_intact(pair)
+        # The download alone has 14,500 segments.
+        return (count_received_packets("host-0", "bngrp") - initial_counts[0] > 10_000
+                and count_received_packets("vm-0", "eth0") - initial_counts[1] < 7000)
+
+    def delete_pair():
+        [name] = (link["ifname"] for link in list_links("host-0") if link["ifname"].startswith("bngro"))
+        cluster.run_in("host-0", "ip", "link", "delete", name)
+
+    wait_until(are_replies_merged, timeout=60)
+    delete_pair()
+    wait_until(are_replies_merged, timeout=60)
+    cluster.run_cli("host", "reload", "host-0")
+    wait_until(are_replies_merged, timeout=60)
+    cluster.run_cli("dev", "kill", "host-0")
+    wait_until(are_replies_merged, timeout=60)
+    delete_pair()
+    assert_bulk_transfer_is_intact(pair)
