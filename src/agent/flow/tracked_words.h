@@ -22,6 +22,17 @@ inline TrackedWords& view_tracked_words(Flow& flow) {
   return *reinterpret_cast<TrackedWords*>(&flow.private_port);
 }
 
+/// Loads a word of a private copy of a flow. In BPF, a volatile load keeps it off the stack.
+BLOCKNAT_FLOW_INLINE inline uint32_t load_copied_word(const uint32_t& word) {
+#ifdef __bpf__
+  return load_shared(word);
+#else
+  uint32_t value;
+  __builtin_memcpy(&value, &word, sizeof value);
+  return value;
+#endif
+}
+
 /// The word that has the time of a UDP or ICMP flow's first packet. Release 0.2.0 set it only for
 /// DNS.
 inline constexpr uint32_t kStartTimeWord = 6;
@@ -31,7 +42,7 @@ inline void set_start_time_ms(Flow& flow, uint32_t time_ms) {
 }
 
 inline uint32_t get_start_time_ms(const Flow& flow) {
-  return load_shared(view_tracked_words(const_cast<Flow&>(flow)).values[kStartTimeWord]);
+  return load_copied_word(view_tracked_words(const_cast<Flow&>(flow)).values[kStartTimeWord]);
 }
 
 /// Changes the words of `record` that differ between `old_words` and `new_words`. Returns false if
@@ -41,14 +52,8 @@ BLOCKNAT_FLOW_INLINE inline bool replace_tracked_words(Flow& record, const Track
   bool is_complete = true;
 #pragma unroll
   for (uint32_t index = 0; index < sizeof old_words / sizeof(uint32_t); ++index) {
-#ifdef __bpf__
-    // Volatile loads keep the words off the stack.
-    const uint32_t old_word = load_shared(old_words.values[index]);
-    const uint32_t new_word = load_shared(new_words.values[index]);
-#else
-    const uint32_t old_word = old_words.values[index];
-    const uint32_t new_word = new_words.values[index];
-#endif
+    const uint32_t old_word = load_copied_word(old_words.values[index]);
+    const uint32_t new_word = load_copied_word(new_words.values[index]);
     if (old_word != new_word) {
       is_complete &= replace_shared(view_tracked_words(record).values[index], old_word, new_word);
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -87,11 +89,11 @@ class FlowTables {
 
 /// Calls `visit` with the index in `bucket` of each record that may be in use.
 template <typename Visitor>
-void visit_used_records(const flow::Bucket& bucket, Visitor visit) {
-  for (std::uint32_t index = 0; index < flow::kFlowsPerBucket; ++index) {
-    if (__atomic_load_n(&bucket.tags[index], __ATOMIC_ACQUIRE) != 0) {
-      visit(index);
-    }
+[[gnu::always_inline]] inline void visit_used_records(const flow::Bucket& bucket, Visitor visit) {
+  // Another writer may have changed the tags since the caller last loaded them.
+  std::atomic_signal_fence(std::memory_order_acquire);
+  for (std::uint32_t bits = flow::match_tags(bucket, 0) ^ 0xffff; bits != 0; bits &= bits - 1) {
+    visit(static_cast<std::uint32_t>(std::countr_zero(bits)));
   }
 }
 

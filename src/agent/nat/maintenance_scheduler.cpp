@@ -32,7 +32,7 @@ void MaintenanceScheduler::schedule_work(const Inputs& inputs) {
 /// A timeout ends late by one interval at most: a thirtieth of the shortest one, or an eighth where
 /// the sweeps would be a large part of a connection's cost.
 Duration MaintenanceScheduler::get_sweep_interval(const Inputs& inputs) const {
-  constexpr std::int32_t kMinBusyRecordCount = 1000;
+  constexpr std::int32_t kMinBusyRecordCount = 128;
   const flow::VmState& state = tables_.get_state();
   Duration interval = get_shortest_timeout(inputs.gateway) /
                       (flow::load_shared(state.record_count) < kMinBusyRecordCount ? 30 : 8);

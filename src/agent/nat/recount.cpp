@@ -51,13 +51,12 @@ void Recount::start_sweep() {
   }
 }
 
-void Recount::add_record(const flow::Flow& flow) {
-  const flow::Key key = flow.get_key(flow::Direction::Inbound);
-  const bool is_live = flow::is_live(flow.control.state);
+void Recount::add_record(flow::Key key, flow::Control control) {
+  const bool is_live = flow::is_live(control.state);
   if (is_live && counts_used_ports_ && flow::prefers_unused_port(key)) {
     const std::uint32_t index = flow::get_used_port_index(key);
     found_udp_count_ +=
-        key.protocol == IpProtocol::Udp && flow.control.get_age_ms(start_ms_) < kMaxActiveAgeMs;
+        key.protocol == IpProtocol::Udp && control.get_age_ms(start_ms_) < kMaxActiveAgeMs;
     has_found_shared_port_ |= (found_port_words_[index / 64] >> index % 64 & 1) != 0;
     found_port_words_[index / 64] |= std::uint64_t{1} << index % 64;
   }

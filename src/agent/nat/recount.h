@@ -27,7 +27,7 @@ class Recount {
   void start_sweep();
   void count_record(const flow::Flow& flow) {
     if (is_pending_ || (counts_used_ports_ && flow::is_live(flow.control.state))) {
-      add_record(flow);
+      add_record(flow.get_key(flow::Direction::Inbound), flow.control);
     }
   }
   void finish_sweep();
@@ -42,7 +42,7 @@ class Recount {
     bool operator==(const Counters&) const = default;
   };
 
-  void add_record(const flow::Flow& flow);
+  void add_record(flow::Key key, flow::Control control);
   Counters load_counters() const;
   void correct_used_ports() const;
   /// Returns true if the counters were right for certain.

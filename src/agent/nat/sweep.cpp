@@ -1,6 +1,8 @@
 #include "agent/nat/sweep.h"
 
 #include <algorithm>
+#include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "agent/flow/opening.h"
 #include "agent/nat/error_replies.h"
@@ -8,12 +10,80 @@
 namespace blocknat::nat {
 namespace {
 
-constexpr std::uint32_t kMaxGroupCount = 1 << 17;
+constexpr std::uint32_t kMaxGroupCount = 1 << 15;
 constexpr int kMaxAttempts = 8;
+constexpr std::size_t kMaxDeferredCount = 64;
 
 std::int32_t to_credit_ms(Duration duration) {
   return static_cast<std::int32_t>(std::min<std::int64_t>(
       std::chrono::ceil<std::chrono::milliseconds>(duration).count(), INT32_MAX / 4));
+}
+
+/// Finds the ranges with SweepTotals::is_steady. No range may be added or removed meanwhile.
+class SteadyRangeCache {
+ public:
+  explicit SteadyRangeCache(PortPool::Ranges& ranges) : ranges_(ranges) {}
+
+  OwnedRange* find_range(std::uint64_t lease_id) {
+    Entry*& entry = entries_[lease_id * 0x9e3779b1U >> 24 & 0xff];
+    if (entry == nullptr || entry->first != lease_id) [[unlikely]] {
+      entry = find_entry(lease_id);
+    }
+    return entry != nullptr ? &entry->second : nullptr;
+  }
+
+ private:
+  using Entry = PortPool::Ranges::value_type;
+
+  [[gnu::noinline]] Entry* find_entry(std::uint64_t lease_id) {
+    const auto entry = ranges_.find(lease_id);
+    return entry != ranges_.end() && entry->second.sweep_totals.is_steady ? &*entry : nullptr;
+  }
+
+  PortPool::Ranges& ranges_;
+  std::array<Entry*, 256> entries_{};
+};
+
+/// A collision only overstates the VM's demand, so one multiplication suffices.
+std::uint32_t get_group_index(const flow::Key& key, std::uint64_t seed, std::uint32_t group_count) {
+  const std::uint64_t value = std::uint64_t{key.remote_port} << 40 |
+                              std::uint64_t{static_cast<std::uint8_t>(key.protocol)} << 32 |
+                              key.remote_address;
+  return ((value ^ seed) * 0x9e3779b97f4a7c15 >> 32) * group_count >> 32;
+}
+
+/// Returns the age up to which neither a timeout nor a hold ends.
+std::int32_t get_lifetime_ms(const flow::VmState& vm, IpProtocol protocol, FlowState state) {
+  return flow::is_open(state) ? vm.timeouts.get_idle_timeout_ms(protocol, state)
+                              : static_cast<std::int32_t>(vm.reuse_delay_ms);
+}
+
+[[gnu::noinline]] bool may_have_stream(flow::Flow flow, flow::Control control,
+                                       std::uint32_t time_ms) {
+  flow.control = control;
+  return flow::may_have_stream(flow, /*is_ending=*/false, time_ms);
+}
+
+/// Prefetches the tags and then the records of buckets after the first.
+[[gnu::always_inline]] inline void prefetch_records(std::span<const flow::Bucket> buckets) {
+  constexpr std::size_t kDistance = 3;
+  if (buckets.size() > 2 * kDistance) {
+    __builtin_prefetch(buckets[2 * kDistance].tags);
+  }
+  if (buckets.size() > kDistance) {
+    const flow::Bucket& bucket = buckets[kDistance];
+    visit_used_records(bucket,
+                       [&](std::uint32_t index) { __builtin_prefetch(&bucket.flows[index]); });
+  }
+}
+
+void prefetch_erasure(const flow::Context& context, std::uint32_t table, const flow::Flow& record) {
+  const std::uint64_t seed = context.view->state->hash_seed;
+  const flow::Key key = record.get_key(flow::Direction::Outbound);
+  __builtin_prefetch(flow::find_bucket(context, table, flow::compute_destination_hash(key, seed)));
+  const flow::Bucket& bucket = *flow::find_bucket(context, table, flow::compute_hash(key, seed));
+  __builtin_prefetch(bucket.private_entries);
+  __builtin_prefetch(bucket.private_entries + flow::kPrivateEntriesPerLine);
 }
 
 }  // namespace
@@ -24,8 +94,8 @@ void Sweep::start_sweep() {
   start_ns_ = host_.get_time_ns();
   start_ms_ = tables_.make_context().get_time_ms();
   result_ = {.start_time = host_.current_time};
-  groups_.assign(std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount),
-                 {});
+  group_count_ = std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount);
+  groups_.assign(group_count_, {});
   recount_.start_sweep();
   live_count_errors_.clear();
   if (tables_.get_state().max_destination_count != 0) {
@@ -48,7 +118,52 @@ void Sweep::start_sweep() {
         .loss_ms = to_credit_ms(totals.loss - range.credited_totals.loss),
         .unconfirmed_ms = to_credit_ms(host_.outages.get_unconfirmed_time(address)),
         .totals = totals};
+    range.sweep_totals.is_steady =
+        range.sweep_totals.outage_ms <= 0 && range.sweep_totals.loss_ms <= 0 &&
+        range.lease->config.state != LeaseState::Withdrawn && !tables_.get_state().is_suspended;
   }
+}
+
+[[gnu::always_inline]] inline void Sweep::count_record(const flow::Flow& flow, OwnedRange* range,
+                                                       const flow::VmState& state) {
+  const bool is_datagram = flow.protocol != IpProtocol::Tcp;
+  if (range != nullptr) {
+    ++range->sweep_totals.record_count;
+    range->sweep_totals.has_datagram_record |= is_datagram;
+    range->sweep_totals.used_ports.set(flow.public_port % range->sweep_totals.used_ports.size());
+  }
+  recount_.count_record(flow);
+  const flow::Key key = flow.get_key(flow::Direction::Inbound);
+  GroupCounts& group = groups_[get_group_index(key, state.hash_seed, group_count_)];
+  const bool is_busy = flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
+  group.tuple_count += !key.is_dns();
+  group.busy_count += is_busy;
+  group.foreign_count += flow.control.state == FlowState::Foreign;
+  group.datagram_count += is_datagram && (is_busy || !key.is_dns());
+}
+
+template <bool IsTcp>
+[[gnu::always_inline]] inline bool Sweep::count_unchanged_record(const flow::Flow& record,
+                                                                 OwnedRange& range,
+                                                                 const flow::VmState& state) {
+  flow::Flow flow;
+  flow::copy_flow(record, flow);
+  const flow::Control control = flow.control;
+  if ((flow.protocol == IpProtocol::Tcp) != IsTcp || control.guest_epoch != state.guest_epoch ||
+      (flow::is_forwarding(control.state)
+           ? flow.private_address != state.address
+           : control.state != FlowState::Held || !reissued_lease_ids_.empty())) {
+    return false;
+  }
+  const std::int32_t age_ms = control.get_age_ms(start_ms_);
+  const std::int32_t lifetime_ms = get_lifetime_ms(state, flow.protocol, control.state);
+  if (age_ms > lifetime_ms || (IsTcp ? flow::was_reset(control.flags) && !range.is_open
+                                     : may_have_stream(record, control, start_ms_))) {
+    return false;
+  }
+  count_record(flow, &range, state);
+  result_.first_expiry_ms = std::min(result_.first_expiry_ms, lifetime_ms - std::max(age_ms, 0));
+  return true;
 }
 
 std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
@@ -56,35 +171,57 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
   flow::Context context = tables_.make_context();
   const std::uint32_t first_count = context.tables.get_bucket_count(0);
   const std::uint32_t end = std::min(next_bucket_ + bucket_count, tables_.get_total_bucket_count());
+  const flow::VmState& state = tables_.get_state();
+  SteadyRangeCache steady_ranges(ports_.get_ranges());
+  // These records may change. They wait for the cache lines that their erasure needs.
+  boost::container::static_vector<flow::Slot, kMaxDeferredCount> deferred_slots;
+  const auto sweep_deferred_records = [&] {
+    for (const flow::Slot slot : deferred_slots) {
+      sweep_slot(context, slot, settings);
+    }
+    deferred_slots.clear();
+  };
   for (; next_bucket_ < end; ++next_bucket_) {
     const std::uint32_t table = next_bucket_ >= first_count;
     const std::uint32_t bucket_index = next_bucket_ - table * first_count;
     const std::span buckets = tables_.get_buckets(table).subspan(bucket_index);
-    if (buckets.size() > 4) {
-      __builtin_prefetch(&buckets[4]);
-      visit_used_records(
-          buckets[1], [&](std::uint32_t index) { __builtin_prefetch(&buckets[1].flows[index]); });
-    }
-    visit_used_records(buckets[0], [&](std::uint32_t index) {
-      context.slot = flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index);
+    prefetch_records(buckets);
+    visit_used_records(buckets[0], [&](std::uint32_t index) BLOCKNAT_FLOW_INLINE {
+      const flow::Flow& record = buckets[0].flows[index];
       if (!live_count_errors_.empty()) {
-        count_live_flow(buckets[0].flows[index]);
+        count_live_flow(record);
       }
-      for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
-        flow::copy_flow(buckets[0].flows[index], context.flow);
-        if (sweep_record(context, settings)) {
-          return;
-        }
+      OwnedRange* const range = steady_ranges.find_range(flow::load_shared(record.lease_id));
+      if (range == nullptr || !(record.protocol == IpProtocol::Tcp
+                                    ? count_unchanged_record<true>(record, *range, state)
+                                    : count_unchanged_record<false>(record, *range, state))) {
+        prefetch_erasure(context, table, record);
+        deferred_slots.push_back(
+            flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index));
       }
-      result_.has_skipped_record = true;
-      count_record(context.flow, ports_.find_range(context.flow.lease_id));
     });
+    if (deferred_slots.size() > kMaxDeferredCount - flow::kFlowsPerBucket) {
+      sweep_deferred_records();
+    }
   }
+  sweep_deferred_records();
   if (next_bucket_ < tables_.get_total_bucket_count()) {
     return std::nullopt;
   }
   finish_sweep();
   return result_;
+}
+
+void Sweep::sweep_slot(flow::Context& context, flow::Slot slot, const Settings& settings) {
+  context.slot = slot;
+  for (int attempt = 0; attempt < kMaxAttempts; ++attempt) {
+    flow::copy_flow(*flow::find_record(context, slot), context.flow);
+    if (sweep_record(context, settings)) {
+      return;
+    }
+  }
+  result_.has_skipped_record = true;
+  count_record(context.flow, ports_.find_range(context.flow.lease_id), tables_.get_state());
 }
 
 bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
@@ -94,11 +231,11 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
     return true;
   }
   OwnedRange* range = ports_.find_range(flow.lease_id);
+  const flow::VmState& state = tables_.get_state();
   if (control.state == FlowState::Claimed && !is_abandoned(control, start_ms_)) {
-    count_record(flow, range);
+    count_record(flow, range, state);
     return true;
   }
-  const flow::VmState& state = tables_.get_state();
   if (range != nullptr) {
     const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
     const std::int32_t credit_ms =
@@ -136,7 +273,7 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
   if (!flow::is_open(control.state) && has_expired(flow, control, range, settings)) {
     return FlowTables::erase_flow(context, context.slot);
   }
-  count_record(flow, range);
+  count_record(flow, range, state);
   record_expiry(flow.protocol, control);
   return true;
 }
@@ -181,10 +318,8 @@ OwnedRange* Sweep::transfer_hold(flow::Context& context, OwnedRange* range) {
 void Sweep::record_expiry(IpProtocol protocol, flow::Control control) {
   const flow::VmState& state = tables_.get_state();
   const std::int32_t age_ms = control.get_age_ms(start_ms_);
-  auto lifetime_ms = static_cast<std::int32_t>(state.reuse_delay_ms);
-  if (flow::is_open(control.state)) {
-    lifetime_ms = state.timeouts.get_idle_timeout_ms(protocol, control.state);
-  } else if (protocol == IpProtocol::Tcp && age_ms > lifetime_ms) {
+  std::int32_t lifetime_ms = get_lifetime_ms(state, protocol, control.state);
+  if (!flow::is_open(control.state) && protocol == IpProtocol::Tcp && age_ms > lifetime_ms) {
     lifetime_ms = flow::kTimeWaitMs;
   }
   result_.first_expiry_ms = std::min(result_.first_expiry_ms, lifetime_ms - std::max(age_ms, 0));
@@ -290,34 +425,25 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
   return !is_retained;
 }
 
-void Sweep::count_record(const flow::Flow& flow, OwnedRange* range) {
-  if (range != nullptr) {
-    ++range->sweep_totals.record_count;
-    range->sweep_totals.has_datagram_record |= flow.protocol != IpProtocol::Tcp;
-    range->sweep_totals.used_ports.set(flow.public_port % range->sweep_totals.used_ports.size());
-  }
-  recount_.count_record(flow);
-  const flow::VmState& state = tables_.get_state();
-  const flow::Key key = flow.get_key(flow::Direction::Inbound);
-  const flow::KeyHash hash = flow::compute_destination_hash(key, state.hash_seed);
-  GroupCounts& group = groups_[hash.get_bucket_index(groups_.size())];
-  group.tuple_count += !key.is_dns();
-  group.busy_count += flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
-  group.foreign_count += flow.control.state == FlowState::Foreign;
-  result_.foreign_count = std::max(result_.foreign_count, group.foreign_count);
-  if (std::max(group.tuple_count, group.busy_count) >
-      std::max(result_.tuple_count, result_.busy_count)) {
-    result_.is_tcp_busiest = flow.protocol == IpProtocol::Tcp;
-  }
-  result_.tuple_count = std::max(result_.tuple_count, group.tuple_count);
-  result_.busy_count = std::max(result_.busy_count, group.busy_count);
-}
-
 void Sweep::count_live_flow(const flow::Flow& record) {
   const flow::KeyHash hash = flow::compute_destination_hash(
       record.get_key(flow::Direction::Inbound), tables_.get_state().hash_seed);
   live_count_errors_[hash.get_bucket_index(live_count_errors_.size())] -=
       flow::is_live(flow::load_shared(record.control).state);
+}
+
+void Sweep::find_busiest_destination() {
+  std::uint32_t max_count = 0;
+  for (const GroupCounts& group : groups_) {
+    if (const std::uint32_t count = std::max(group.tuple_count, group.busy_count);
+        count > max_count) {
+      max_count = count;
+      result_.is_tcp_busiest = 2 * group.datagram_count < count;
+    }
+    result_.tuple_count = std::max(result_.tuple_count, group.tuple_count);
+    result_.busy_count = std::max(result_.busy_count, group.busy_count);
+    result_.foreign_count = std::max(result_.foreign_count, group.foreign_count);
+  }
 }
 
 void Sweep::finish_sweep() {
@@ -328,6 +454,7 @@ void Sweep::finish_sweep() {
   live_count_errors_ = std::vector<std::int32_t>();
   recount_.finish_sweep();
   is_running_ = false;
+  find_busiest_destination();
   groups_ = std::vector<GroupCounts>();
   tables_.get_state().swept_ns = start_ns_;
   for (auto& [lease_id, range] : ports_.get_ranges()) {

@@ -57,8 +57,13 @@ class Sweep {
     std::uint32_t tuple_count = 0;
     std::uint32_t busy_count = 0;
     std::uint32_t foreign_count = 0;
+    std::uint32_t datagram_count = 0;
   };
 
+  /// Counts `record` and returns true only if sweep_record would certainly leave it as it is.
+  template <bool IsTcp>
+  bool count_unchanged_record(const flow::Flow& record, OwnedRange& range, const flow::VmState& state);
+  void sweep_slot(flow::Context& context, flow::Slot slot, const Settings& settings);
   /// Each returns false if the record has changed meanwhile.
   bool sweep_record(flow::Context& context, const Settings& settings);
   bool end_flow(flow::Context& context, flow::Control control, FlowEvent event,
@@ -73,9 +78,10 @@ class Sweep {
   /// Moves a Held or Foreign record from a revoked lease to the VM's reissued lease of its port, if
   /// there is one, so that its peer's packets restart the hold. Returns the record's range.
   OwnedRange* transfer_hold(flow::Context& context, OwnedRange* range);
-  void count_record(const flow::Flow& flow, OwnedRange* range);
+  void count_record(const flow::Flow& flow, OwnedRange* range, const flow::VmState& state);
   void record_expiry(IpProtocol protocol, flow::Control control);
   void count_live_flow(const flow::Flow& record);
+  void find_busiest_destination();
   void finish_sweep();
 
   HostServices& host_;
@@ -87,6 +93,7 @@ class Sweep {
   std::uint32_t next_bucket_ = 0;
   std::uint64_t start_ns_ = 0;
   std::uint32_t start_ms_ = 0;
+  std::uint32_t group_count_ = 0;
   std::vector<GroupCounts> groups_;
   /// By first endpoint. A lease with a probation of its own is not among them (S11).
   std::map<Endpoint, std::uint64_t> reissued_lease_ids_;

@@ -58,8 +58,8 @@ class alignas(64) Vm final : public flow::FlowListener {
   void update_live_count();
   /// Derives the VM's limit on live flows from that count.
   void update_flow_limit();
-  /// Does a bounded slice of the work that is due.
-  void handle_timeout();
+  /// Does a bounded slice of the work that is due. Returns its cost, as a number of swept buckets.
+  std::uint32_t handle_timeout();
   MonotonicTime get_next_deadline() const { return scheduler_.get_next_deadline(); }
   /// Returns true until a sweep has applied the last change of the declaration or the leases.
   bool awaits_requested_sweep() const { return scheduler_.awaits_requested_sweep(); }

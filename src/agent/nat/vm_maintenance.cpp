@@ -18,14 +18,18 @@ void Vm::request_sweep() {
   scheduler_.request_sweep();
 }
 
-void Vm::handle_timeout() {
+std::uint32_t Vm::handle_timeout() {
+  constexpr std::uint32_t kEvaluationCost = 32;
   // A sweep can find a range idle only if the range was closed first.
   if (scheduler_.is_evaluation_due()) {
     evaluate_needs();
   }
-  if (scheduler_.is_sweep_due()) {
-    advance_sweep();
+  if (!scheduler_.is_sweep_due()) {
+    return kEvaluationCost;
   }
+  const std::uint32_t cost = std::min(tables_.get_total_bucket_count(), kSweptBucketsPerSlice);
+  advance_sweep();
+  return kEvaluationCost + cost;
 }
 
 void Vm::advance_sweep() {

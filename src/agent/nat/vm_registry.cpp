@@ -7,8 +7,8 @@
 namespace blocknat::nat {
 namespace {
 
-/// After this many VMs, packets get their turn.
-constexpr std::size_t kMaxVmsPerTimeout = 8;
+/// After this much work, in the unit of Vm::handle_timeout, packets get their turn.
+constexpr std::uint32_t kMaxCostPerTimeout = 512;
 
 }  // namespace
 
@@ -34,7 +34,7 @@ Result<Vm*> VmRegistry::create_vm(VmId vm_id) {
 }
 
 void VmRegistry::handle_timeout() {
-  std::size_t served_count = 0;
+  std::uint32_t cost = 0;
   const std::size_t first_index = next_vm_index_;
   for (std::size_t offset = 0; offset < vms_.size(); ++offset) {
     const std::size_t index = (first_index + offset) % vms_.size();
@@ -42,10 +42,9 @@ void VmRegistry::handle_timeout() {
     if (vm == nullptr) {
       continue;
     }
-    if (vm->get_next_deadline() <= host_.current_time && served_count < kMaxVmsPerTimeout) {
-      ++served_count;
+    if (vm->get_next_deadline() <= host_.current_time && cost < kMaxCostPerTimeout) {
       next_vm_index_ = index + 1;
-      vm->handle_timeout();
+      cost += vm->handle_timeout();
       if (vm->is_finished()) {
         destroy_vm(*vm);
         continue;
