@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent_runtime/arena_preparer.h"
 #include "agent_runtime/handover.h"
 #include "agent_runtime/monitoring.h"
 #include "base/version.h"
@@ -195,6 +196,9 @@ Status AgentDaemon::open_memory(const proto::HandoverProcess* inherited_state) {
     memory_ = std::move(memory);
     declaration_file_.emplace(loop_, configuration_.data_directory, "declaration",
                               configuration_.credentials.front().get_identity().name);
+  }
+  if (!memory_) {
+    arena_preparer_ = start_arena_preparer();
   }
   if (has_inherited_memory &&
       (!memory_ || memory_->get_location() != inherited_state->memory_location())) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "agent/agent_core.h"
@@ -127,6 +128,8 @@ class AgentDaemon final : private AgentEnvironment {
   std::unique_ptr<DatagramSocket> link_socket_;
   /// These two are empty in a process with several hosts, whose flows end with it.
   std::unique_ptr<AgentMemory> memory_;
+  /// Runs only without `memory_`.
+  std::jthread arena_preparer_;
   /// Lets an agent that starts without a controller attach its VMs and refuse their connections
   /// (P5). It holds no lease, so an old copy is harmless.
   std::optional<HostFile> declaration_file_;

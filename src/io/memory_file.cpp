@@ -10,6 +10,8 @@
 #include <atomic>
 #include <bit>
 
+#include "base/huge_pages.h"
+
 namespace blocknat {
 namespace {
 
@@ -19,6 +21,25 @@ constexpr std::uint64_t kFormat = 0x626c6b6e6d656d01;
 constexpr std::size_t kFileSize = std::size_t{256} << 30;
 constexpr std::size_t kPageSize = 4096;
 constexpr std::size_t kMaxExtentCount = 1 << 20;
+
+std::size_t align_to_huge_page(std::size_t offset) {
+  return (offset + kHugePageSize - 1) / kHugePageSize * kHugePageSize;
+}
+
+/// A huge page of the file can be mapped whole only at an address that is aligned like its offset.
+void* map_aligned_file(int descriptor) {
+  void* const reservation =
+      mmap(nullptr, kFileSize + kHugePageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (reservation == MAP_FAILED) {
+    return reservation;
+  }
+  const auto start = reinterpret_cast<std::uintptr_t>(reservation);
+  const std::size_t padding = align_to_huge_page(start) - start;
+  std::byte* const address = static_cast<std::byte*>(reservation) + padding;
+  munmap(reservation, padding);
+  munmap(address + kFileSize, kHugePageSize - padding);
+  return mmap(address, kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, descriptor, 0);
+}
 
 }  // namespace
 
@@ -58,7 +79,7 @@ Result<std::unique_ptr<MemoryFile>> MemoryFile::open(const std::filesystem::path
        pwrite(file.get(), &kFormat, sizeof kFormat, 0) != sizeof kFormat)) {
     return make_system_error("cannot initialize {}", path.string());
   }
-  void* memory = mmap(nullptr, kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  void* memory = map_aligned_file(file.get());
   if (memory == MAP_FAILED) {
     return make_system_error("cannot map {}", path.string());
   }
@@ -90,7 +111,8 @@ Result<Region> MemoryFile::create_region(const std::string& name, std::size_t el
   if (!free_extents_.contains(capacity)) {
     const std::size_t count = header_.extent_count;
     const Extent* last = count != 0 ? &header_.extents[count - 1] : nullptr;
-    const std::size_t offset = last != nullptr ? last->offset + last->capacity : sizeof(Header);
+    const std::size_t end = last != nullptr ? last->offset + last->capacity : sizeof(Header);
+    const std::size_t offset = capacity < kHugePageSize ? end : align_to_huge_page(end);
     if (count == kMaxExtentCount || offset + capacity > kFileSize) {
       return make_error("the memory file has no room for a region of size={}", size);
     }

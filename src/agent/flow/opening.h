@@ -63,7 +63,8 @@ constexpr int32_t rate_record(Control control, const VmState& vm, uint32_t time_
 
 /// Like rate_record, but a VM that is short of ports may also evict its own UDP or ICMP flow where
 /// Linux would have forgotten it. One without a reply goes first, and then the oldest.
-BLOCKNAT_FLOW_INLINE inline int32_t rate_tuple(const Flow& flow, const VmState& vm, uint32_t time_ms) {
+BLOCKNAT_FLOW_INLINE inline int32_t rate_tuple(const Flow& flow, const VmState& vm,
+                                               uint32_t time_ms) {
   const Control control = flow.control;
   const int32_t age_ms = control.get_age_ms(time_ms);
   if (flow.protocol == IpProtocol::Icmp && (control.flags & kHasVerifiedEcho) != 0 &&

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <array>
 #include <map>
+#include <memory_resource>
 #include <vector>
 
 #include "agent/nat/table_store.h"
+#include "base/huge_page_arena.h"
 
 namespace blocknat::nat {
 
@@ -28,24 +29,34 @@ class HeapTableStore : public TableStore {
 
   Result<flow::Bucket*> create_table(VmIndex vm_index, std::uint32_t table,
                                      std::uint32_t bucket_count) override {
-    return (vms_[vm_index].tables.at(table) = std::vector<flow::Bucket>(bucket_count)).data();
+    return (vms_[vm_index].tables[table] = Table(bucket_count, get_memory())).data();
   }
   flow::Bucket* find_table(VmIndex vm_index, std::uint32_t table) override {
-    return vms_[vm_index].tables.at(table).data();
+    return vms_[vm_index].tables[table].data();
   }
   void destroy_table(VmIndex vm_index, std::uint32_t table) override {
-    vms_[vm_index].tables.at(table) = std::vector<flow::Bucket>();
+    vms_[vm_index].tables[table] = Table(get_memory());
   }
   bool is_shared() const override { return is_shared_; }
 
  private:
+  using Table = std::pmr::vector<flow::Bucket>;
+
+  static std::pmr::memory_resource* get_memory() {
+#if __has_feature(address_sanitizer)
+    return std::pmr::new_delete_resource();
+#else
+    return &get_process_arena();
+#endif
+  }
+
   struct VmMemory {
     flow::VmState state{};
-    std::array<std::vector<flow::Bucket>, 2> tables;
+    Table tables[2] = {Table(get_memory()), Table(get_memory())};
   };
 
   bool is_shared_ = false;
-  std::map<VmIndex, VmMemory> vms_;
+  std::pmr::map<VmIndex, VmMemory> vms_{get_memory()};
 };
 
 }  // namespace blocknat::nat

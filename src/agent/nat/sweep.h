@@ -62,7 +62,8 @@ class Sweep {
 
   /// Counts `record` and returns true only if sweep_record would certainly leave it as it is.
   template <bool IsTcp>
-  bool count_unchanged_record(const flow::Flow& record, OwnedRange& range, const flow::VmState& state);
+  bool count_unchanged_record(const flow::Flow& record, OwnedRange& range,
+                              const flow::VmState& state);
   void sweep_slot(flow::Context& context, flow::Slot slot, const Settings& settings);
   /// Each returns false if the record has changed meanwhile.
   bool sweep_record(flow::Context& context, const Settings& settings);

@@ -8,6 +8,8 @@ namespace blocknat::fastpath {
 namespace {
 
 constexpr std::uint32_t kStatesPerChunk = 32;
+/// MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks.
+constexpr int kCollapseAdvice = 25;
 constexpr const char* kStatePrefix = "states-";
 constexpr const char* kTablePrefix = "table-";
 
@@ -131,6 +133,8 @@ Result<Region> RegionTableStore::replace_region(std::uint32_t key, std::uint32_t
                             regions_.create_region(name, bucket_count, sizeof(flow::Bucket)));
   // Saves the packet thread the page faults.
   madvise(region.bytes.data(), region.bytes.size(), MADV_POPULATE_WRITE);
+  // A memory file gets huge pages this way whatever its mount options are. It fails for a BPF map.
+  madvise(region.bytes.data(), region.bytes.size(), kCollapseAdvice);
   BLOCKNAT_RETURN_IF_ERROR(publish_table(key, &region));
   return region;
 }
