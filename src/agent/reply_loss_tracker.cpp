@@ -102,6 +102,9 @@ void ReplyLossTracker::check_unrouted_leases(MonotonicTime current_time) {
   const tunnel::LogPosition routed_revision = borders_.get_routed_revision();
   const Duration interval = current_time - std::exchange(heartbeat_time_, current_time);
   const std::set<LeaseId> previous_ids = std::exchange(unrouted_lease_ids_, {});
+  if (routed_revision >= leases_.get_newest_revision()) {
+    return;
+  }
   for (const auto& [lease_id, held] : leases_.get_leases()) {
     if (routed_revision >= held.revision) {
       continue;
@@ -120,13 +123,9 @@ void ReplyLossTracker::check_unrouted_leases(MonotonicTime current_time) {
 }
 
 std::vector<Ipv4Address> ReplyLossTracker::select_probed_addresses(MonotonicTime current_time) {
-  std::set<Ipv4Address> committed_addresses;
-  for (const auto& [lease_id, held] : leases_.get_leases()) {
-    committed_addresses.emplace(held.lease.address());
-  }
   std::vector<Ipv4Address> addresses;
   for (const Ipv4Address address : translator_.list_public_addresses()) {
-    if (committed_addresses.contains(address)) {
+    if (leases_.has_lease_on_address(address)) {
       addresses.push_back(address);
     } else {
       translator_.set_address_reachable(address, /*is_reachable=*/true, current_time);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/random.h"
 #include "io/clock.h"
 #include "io/entropy.h"
 #include "io/time_namespace.h"
@@ -58,6 +59,7 @@ UsageRecorder::UsageRecorder(EventLoop& loop, HostAgent& host, AgentMemory* memo
                              const std::filesystem::path& data_directory)
     : host_(host),
       checkpoints_(memory != nullptr ? &memory->get_usage_checkpoints() : nullptr),
+      sample_interval_(Random(generate_nonce()).draw_duration(0s, kSampleInterval)),
       timer_(loop, [this] { handle_timeout(); }) {
   if (memory != nullptr) {
     file_.emplace(loop, data_directory, kFileName, host.get_name());
@@ -137,8 +139,8 @@ void UsageRecorder::handle_timeout() {
   record_sample();
   save_to_disk();
   is_report_due_ = true;
-  timer_.set_timeout(
-      std::min(kSampleInterval, ledger_->get_time_to_next_hour(get_unix_milliseconds())));
+  timer_.set_timeout(std::min(std::exchange(sample_interval_, kSampleInterval),
+                              ledger_->get_time_to_next_hour(get_unix_milliseconds())));
 }
 
 }  // namespace blocknat::agent

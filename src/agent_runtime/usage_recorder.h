@@ -45,6 +45,8 @@ class UsageRecorder {
   std::optional<HostFile> file_;
   std::optional<UsageLedger> ledger_;
   bool is_report_due_ = true;
+  /// The first one is random, so that the hosts of a process do not all sample at once.
+  Duration sample_interval_;
   Timer timer_;
 };
 

@@ -33,26 +33,42 @@ nat::LeaseConfig to_lease_config(const proto::Lease& lease) {
 
 }  // namespace
 
+LeaseReconciler::HeldLease& LeaseReconciler::insert_lease(const proto::Lease& lease,
+                                                          tunnel::LogPosition revision) {
+  const auto [entry, is_new] = leases_.try_emplace(LeaseId(lease.lease_id()));
+  if (is_new) {
+    entry->second = {lease, revision};
+    ++lease_count_by_address_[Ipv4Address(lease.address())];
+    newest_revision_ = std::max(newest_revision_, revision);
+  }
+  return entry->second;
+}
+
 void LeaseReconciler::update_lease(const proto::Lease& lease, tunnel::LogPosition revision,
                                    MonotonicTime current_time) {
   const LeaseId lease_id(lease.lease_id());
-  const auto entry = leases_.try_emplace(lease_id, HeldLease{lease, revision}).first;
-  if (entry->second.is_fenced || is_released(lease_id) ||
-      (entry->second.is_withdrawn && lease.state() != proto::Lease::ACTIVE)) {
+  HeldLease& held = insert_lease(lease, revision);
+  if (held.is_fenced || is_released(lease_id) ||
+      (held.is_withdrawn && lease.state() != proto::Lease::ACTIVE)) {
     return;
   }
   long_holds_.import_lease(lease, current_time);
-  entry->second.lease.clear_long_holds();
-  entry->second.lease.set_state(lease.state());
-  nat::LeaseConfig config = to_lease_config(entry->second.lease);
+  held.lease.clear_long_holds();
+  held.lease.set_state(lease.state());
+  nat::LeaseConfig config = to_lease_config(held.lease);
   config.reverses_withdrawal =
-      std::exchange(entry->second.is_withdrawn, config.state == nat::LeaseState::Withdrawn);
+      std::exchange(held.is_withdrawn, config.state == nat::LeaseState::Withdrawn);
   translator_.add_lease(config, current_time);
 }
 
 void LeaseReconciler::remove_lease(LeaseId lease_id, MonotonicTime current_time) {
   withdraw_lease(lease_id, current_time);
-  leases_.erase(lease_id);
+  if (const auto node = leases_.extract(lease_id)) {
+    const Ipv4Address address(node.mapped().lease.address());
+    if (--lease_count_by_address_[address] == 0) {
+      lease_count_by_address_.erase(address);
+    }
+  }
   released_ids_.erase(lease_id);
 }
 
@@ -134,7 +150,7 @@ void LeaseReconciler::import_state(const proto::HandoverHost& state, tunnel::Log
   for (const proto::HandoverLease& exported : state.leases()) {
     const LeaseId lease_id(exported.lease().lease_id());
     if (exported.released()) {
-      leases_[lease_id] = {exported.lease(), revision};
+      insert_lease(exported.lease(), revision);
       released_ids_.insert(lease_id);
     } else {
       update_lease(exported.lease(), revision, current_time);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <set>
 #include <vector>
@@ -51,6 +52,11 @@ class LeaseReconciler {
   /// Returns null if the lease is unknown, withdrawn or released.
   const HeldLease* find_usable_lease(LeaseId lease_id) const;
   const std::map<LeaseId, HeldLease>& get_leases() const { return leases_; }
+  /// Returns an upper bound of HeldLease::revision.
+  tunnel::LogPosition get_newest_revision() const { return newest_revision_; }
+  bool has_lease_on_address(Ipv4Address address) const {
+    return lease_count_by_address_.contains(address);
+  }
 
   void export_state(proto::HandoverHost& state) const;
   /// Adds the unreleased leases to the translator, whose VMs are declared already.
@@ -58,11 +64,16 @@ class LeaseReconciler {
                     MonotonicTime current_time);
 
  private:
+  /// Returns the lease's entry, which is unchanged if it exists.
+  HeldLease& insert_lease(const proto::Lease& lease, tunnel::LogPosition revision);
+
   nat::Translator& translator_;
   LongHoldReporter& long_holds_;
   std::map<LeaseId, HeldLease> leases_;
   /// A subset of the keys of `leases_`.
   std::set<LeaseId> released_ids_;
+  boost::container::flat_map<Ipv4Address, std::size_t> lease_count_by_address_;
+  tunnel::LogPosition newest_revision_;
   MonotonicTime next_collection_time_;
 };
 
