@@ -297,7 +297,7 @@ BLOCKNAT_FLOW_STEP int add_record(Context* context, uint32_t position) {
     return static_cast<int>(OpenResult::NeedsPort);
   }
   // The flows that have yet to move must fit too.
-  constexpr uint32_t kMaxFlowsPerBucketWhileMoving = 7;
+  constexpr uint32_t kMaxFlowsPerBucketWhileMoving = 11;
   const bool has_space =
       context->tables.previous_bucket_count == 0 ||
       load_shared(vm->record_count) <

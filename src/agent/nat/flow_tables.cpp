@@ -11,10 +11,10 @@
 namespace blocknat::nat {
 namespace {
 
-constexpr std::uint32_t kMovedBucketsPerSlice = 128;
+constexpr std::uint32_t kMovedBucketsPerSlice = 64;
 constexpr int kMaxMoveAttempts = 16;
 /// A shrink is reversed above this, shortly before add_record admits no further flow.
-constexpr std::int64_t kMaxFlowsPerBucketWhileShrinking = 6;
+constexpr std::int64_t kMaxFlowsPerBucketWhileShrinking = 10;
 
 /// Gives each new bucket the counts of all old ones whose hashes overlap its own, which is an upper
 /// bound until the next sweep.

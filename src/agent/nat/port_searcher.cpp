@@ -115,9 +115,10 @@ flow::OpenResult PortSearcher::search_all_ports(flow::Context& context,
                         (search.first_index + count * stride) % search.port_count) == 0) {
     ++count;
   }
-  search_time_ =
-      std::max(search_time_, host_.current_time) +
-      count * (count == search.port_count ? kFailedSearchIntervalPerPort : kSearchIntervalPerPort);
+  // A search that has found a port without room for its record is repeated in a larger table.
+  const bool has_failed = search.result == flow::OpenResult::NeedsPort;
+  search_time_ = std::max(search_time_, host_.current_time) +
+                 count * (has_failed ? kFailedSearchIntervalPerPort : kSearchIntervalPerPort);
   return search.result;
 }
 

@@ -11,6 +11,8 @@ class TableSizer {
     std::int64_t open_port_count = 0;
     /// The packets that would each add a record.
     std::uint32_t pending_count = 0;
+    /// One of them has found no room.
+    bool needs_space = false;
   };
 
   TableSizer(HostServices& host, FlowTables& tables) : host_(host), tables_(tables) {}

@@ -188,7 +188,9 @@ void Vm::release_idle_leases() {
 void Vm::resize_table() {
   const std::int64_t block_count = std::min(demand_.desired_block_count, ports_.get_active_count());
   if (sizer_.resize_table({.open_port_count = block_count * gateway_.block_size,
-                           .pending_count = pending_packets_.get_packet_count()})) {
+                           .pending_count = pending_packets_.get_packet_count(),
+                           .needs_space = pending_packets_.count_port_requests() !=
+                                          pending_packets_.get_packet_count()})) {
     ports_.invalidate_selection();
     sweep_.cancel_sweep();
     scheduler_.schedule_sweep();

@@ -28,6 +28,19 @@ TEST_F(AllocationTest, UsesEveryLeasedPortOnceForEachDestination) {
   }
 }
 
+TEST_F(AllocationTest, GrowingTableStaysDenseAndRefusesNoFlow) {
+  constexpr std::size_t kFlowsPerServer = 50;
+  grant_blocks(1);
+  deny_grants();
+  for (std::uint32_t server_count = 1; server_count <= 1000; ++server_count) {
+    const Endpoint server{Ipv4Address(kServer.address.get_value() + server_count), 443};
+    ASSERT_EQ(open_udp_flows(vm, kFlowsPerServer, server).size(), kFlowsPerServer);
+    if (server_count >= 20) {
+      ASSERT_LE(translator->get_memory_usage() / (server_count * kFlowsPerServer), 160U);
+    }
+  }
+}
+
 TEST_F(AllocationTest, ChoosesUniformlyInsideABlock) {
   grant_blocks(1);
   std::map<std::uint16_t, int> counts_by_port;
