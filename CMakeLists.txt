@@ -5,6 +5,7 @@ option(BLOCKNAT_BUILD_TESTS "Build the tests and benchmarks" ON)
 option(BLOCKNAT_BUILD_VHOST "Build blocknat-vhost, which needs libxdp and DPDK" ON)
 option(BLOCKNAT_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME base)
 include(GNUInstallDirs)
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)

@@ -44,6 +44,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Kernel fast path](decisions/kernel-fast-path.md): tc programs forward TCP and UDP on hosts and borders.
 - [Offloads in the tunnel](decisions/tunnel-offloads.md): UDP segments stay in the kernel, a veth pair merges TCP replies, and OVN can share the port.
 - [Opening flows in the kernel](decisions/kernel-flow-opening.md): a first packet does not visit the daemon.
+- [vhost-user guests](decisions/vhost-user.md): a separate process is a second fast path, and holds a TAP for each guest.
 - [User-space packet path](decisions/agent-device-path.md): offloads end at the port, so the cores see ordinary packets.
 - [Persistent memory](decisions/agent-restart.md): flows live in pinned maps, and outlive the process.
 - [Reload by execve](decisions/agent-handover.md): the kernel guarantees one process per incarnation.

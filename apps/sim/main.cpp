@@ -59,6 +59,13 @@ void add_path_options(CLI::App& command, RunOptions& options) {
   RunSettings& settings = options.settings;
   add_choice_option(command, "--packet-path", settings.packet_path, kPacketPathNames,
                     "Carry packets in UDP datagrams, or on network devices (needs root)");
+  add_choice_option(command, "--uplink", settings.uplink, kUplinkNames,
+                    "The uplink of each host with --packet-path=vhost-user");
+  command
+      .add_option("--vhost-threads", settings.vhost_thread_count,
+                  "The packet threads of each such host")
+      ->check(CLI::Range(1, 16))
+      ->capture_default_str();
   add_choice_option(command, "--nat", settings.nat, kNatNames,
                     "Run another NAT, or none, on the same devices for comparison");
   command.add_option("--egress", settings.egress, "Replace the scenario's egress setting")

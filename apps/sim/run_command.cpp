@@ -24,9 +24,14 @@ constexpr Ipv4Address kNamespaceNetwork(10, 200, 0, 0);
 Status check_packet_path(const RunSettings& settings) {
   const std::string& path_name = kPacketPathNames[static_cast<int>(settings.packet_path)];
   const bool has_machines = !settings.machine_addresses.empty();
-  if (settings.nat != NatKind::Blocknat && (!settings.uses_namespaces() || has_machines)) {
+  if (settings.nat != NatKind::Blocknat &&
+      (settings.packet_path != PacketPath::Tap || has_machines)) {
     return make_error("--nat={} requires --packet-path=tap on one machine",
                       kNatNames[static_cast<int>(settings.nat)]);
+  }
+  if ((settings.uplink != UplinkKind::AfXdp || settings.vhost_thread_count != 1) &&
+      settings.packet_path != PacketPath::VhostUser) {
+    return make_error("--uplink and --vhost-threads require --packet-path=vhost-user");
   }
   if (settings.egress == "direct" &&
       (!settings.uses_namespaces() || settings.nat != NatKind::Blocknat)) {

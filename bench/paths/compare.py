@@ -10,10 +10,13 @@ from pathlib import Path
 from bench.simulator import SCENARIO_DIRECTORY, Document, read_scenario, run_scenario
 
 REFERENCE_SYSTEM = "0.1.0"
+VHOST_ARGUMENTS = ["--packet-path=vhost-user", "--egress=direct", "--border-argument=--xdp=on"]
 ARGUMENTS_BY_SYSTEM: dict[str, list[str]] = {
     "direct+XDP": ["--egress=direct", "--border-argument=--xdp=on"],
     "direct egress": ["--egress=direct"],
     "tunnel": [],
+    "AF_XDP": [*VHOST_ARGUMENTS, "--uplink=af-xdp"],
+    "DPDK": [*VHOST_ARGUMENTS, "--uplink=dpdk"],
     REFERENCE_SYSTEM: [],
     "nftables": ["--nat=nftables"],
     "nftables+VXLAN": ["--nat=nftables-vxlan"],
@@ -44,9 +47,9 @@ def compute_cost_figures(report: Document) -> Figures:
     port_seconds = report["guest_port_cpu_seconds"]["agent"]
     seconds_by_part = {
         "hypervisor": cpu_seconds["agent"],
-        "hypervisor's TAP reads and writes": port_seconds,
+        "hypervisor's TAP reads and writes, or kicks": port_seconds,
         "hypervisor's receive thread": receive_seconds["agent"],
-        "hypervisor's daemon": cpu_seconds["agent"] - port_seconds - receive_seconds["agent"],
+        "hypervisor's daemons": cpu_seconds["agent"] - port_seconds - receive_seconds["agent"],
         "border": cpu_seconds["border"],
         "controller and store (not counted)": cpu_seconds["controller"] + cpu_seconds["store"],
     }
@@ -66,8 +69,9 @@ def compute_latency_figures(report: Document) -> Figures:
 
 def list_system_arguments(system: str, options: argparse.Namespace) -> list[str]:
     if system == REFERENCE_SYSTEM:
-        return [f"--daemon-directory={options.reference_directory}"]
-    return ARGUMENTS_BY_SYSTEM[system]
+        return ["--packet-path=tap", f"--daemon-directory={options.reference_directory}"]
+    arguments = ARGUMENTS_BY_SYSTEM[system]
+    return arguments if VHOST_ARGUMENTS[0] in arguments else ["--packet-path=tap", *arguments]
 
 
 def measure_systems(options: argparse.Namespace) -> Table:
@@ -80,7 +84,7 @@ def measure_systems(options: argparse.Namespace) -> Table:
             for system in options.systems:
                 print(f"round {round_index + 1}: {system} {' '.join(arguments)}", file=sys.stderr, flush=True)
                 report = run_scenario(scenario | {"seed": round_index},
-                                      ["--packet-path=tap", *arguments, *list_system_arguments(system, options)])
+                                      [*arguments, *list_system_arguments(system, options)])
                 if not report["passed"]:
                     sys.exit(f"{system} failed: {report['failures']} {report['violation_examples']}")
                 for name, value in compute_figures(report).items():

@@ -224,6 +224,10 @@ std::optional<pid_t> LocalCluster::find_store_process_id(const std::string& name
       .value_or(std::nullopt);
 }
 
+Result<std::filesystem::path> LocalCluster::prepare_pin_directory(const std::string& name) {
+  return state_->visit_node<std::filesystem::path>(name, &NodeProcess::prepare_pin_directory);
+}
+
 std::filesystem::path LocalCluster::get_link_faults_path(const NodeSpec& node) const {
   return state_->options.get_link_faults_path(node.name);
 }

@@ -61,6 +61,9 @@ class LocalCluster {
   /// Returns the process ID of a controller's etcd member.
   std::optional<pid_t> find_store_process_id(const std::string& name);
 
+  /// See NodeProcess.
+  Result<std::filesystem::path> prepare_pin_directory(const std::string& name);
+
   /// Returns the file that a test program reads as --link-faults.
   std::filesystem::path get_link_faults_path(const NodeSpec& node) const;
   std::filesystem::path get_admin_credentials_directory() const;

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "fastpath/agent/external_path.h"
 #include "fastpath/program_link.h"
 #include "io/detached_mount.h"
 #include "launcher/node_arguments.h"
@@ -94,6 +95,7 @@ Status NodeProcess::power_off() {
     // The kernel would detach them only some time after the end of their file system.
     if (const auto pins = fastpath::PinDirectory::open(get_descriptor_path(pin_mount_.get()));
         pins && spec_.network_namespace >= 0) {
+      fastpath::close_external_path(*pins);
       fastpath::detach_pinned_programs(*pins);
     }
     create_memory();
@@ -212,6 +214,11 @@ std::vector<std::string> NodeProcess::prepare_memory() {
   }
   return {"BLOCKNAT_MEMORY_FILE=" + get_descriptor_path(memory_file_.get()).string(),
           "BLOCKNAT_PIN_DIRECTORY=" + get_descriptor_path(pin_mount_.get()).string()};
+}
+
+Result<fs::path> NodeProcess::prepare_pin_directory() {
+  prepare_memory();
+  return get_descriptor_path(pin_mount_.get());
 }
 
 fs::path NodeProcess::get_saved_disk_directory() const {

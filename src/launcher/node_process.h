@@ -38,6 +38,9 @@ class NodeProcess {
   /// Fails if the daemon has exited without being killed by this object.
   Status check_exit();
 
+  /// Returns the daemon's --pin-directory, which keeps its path. The node is not a controller.
+  Result<std::filesystem::path> prepare_pin_directory();
+
   NodeState get_state();
   std::optional<pid_t> find_process_id();
   std::optional<pid_t> find_store_process_id();

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include "base/hash.h"
 #include "io/detached_mount.h"
 
 namespace blocknat::vhost_path {
@@ -19,9 +20,10 @@ std::size_t find_least_used_thread(const ForwardingState& state) {
 
 }  // namespace
 
-Result<FileDescriptor> connect_socket(const std::filesystem::path& path) {
+Result<ConnectedSocket> connect_socket(const std::filesystem::path& path) {
   const FileDescriptor file(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  if (struct stat status{}; fstat(file.get(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
+  struct stat status{};
+  if (fstat(file.get(), &status) != 0 || !S_ISSOCK(status.st_mode)) {
     return make_error("{} is not a socket", path.string());
   }
   sockaddr_un address{.sun_family = AF_UNIX};
@@ -30,7 +32,13 @@ Result<FileDescriptor> connect_socket(const std::filesystem::path& path) {
   if (connect(connection.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0) {
     return make_system_error("cannot connect to {}", path.string());
   }
-  return connection;
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  const std::uint64_t peer_id =
+      hash_bytes(fmt::format("{} {} {}.{} {}", status.st_dev, status.st_ino, status.st_mtim.tv_sec,
+                             status.st_mtim.tv_nsec, peer.pid));
+  return ConnectedSocket{std::move(connection), peer_id};
 }
 
 GuestConnection::GuestConnection(Services services, FileDescriptor socket,

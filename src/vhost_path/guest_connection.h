@@ -9,8 +9,14 @@
 
 namespace blocknat::vhost_path {
 
-/// Returns a connection to the socket file `path`. It follows no symbolic link, and does not wait.
-Result<FileDescriptor> connect_socket(const std::filesystem::path& path);
+struct ConnectedSocket {
+  FileDescriptor descriptor;
+  /// Identifies the socket file and the process that listens on it.
+  std::uint64_t peer_id = 0;
+};
+
+/// Connects to the socket file `path`. It follows no symbolic link, and does not wait.
+Result<ConnectedSocket> connect_socket(const std::filesystem::path& path);
 
 /// Serves one guest's device, and holds its TAP device as the guest's process otherwise would. So
 /// the agent takes the end of a connection for the loss of a guest, and checks the next one.

@@ -25,6 +25,7 @@ void GuestDirectory::connect_guests() {
       report_error(name, status.error());
     }
   }
+  taps_.release_inherited_taps();
 }
 
 Status GuestDirectory::connect_guest(const std::string& name) {
@@ -37,10 +38,11 @@ Status GuestDirectory::connect_guest(const std::string& name) {
     return make_error("the limit of {} guests is reached", fastpath::kMaxVmCount);
   }
   BLOCKNAT_ASSIGN_OR_RETURN(socket, connect_socket(path_ / name));
-  BLOCKNAT_ASSIGN_OR_RETURN(tap, TapNic::open(name));
+  BLOCKNAT_ASSIGN_OR_RETURN(tap, taps_.open_tap(name, socket.peer_id));
   connections_[name] = std::make_unique<GuestConnection>(
-      services_, std::move(socket), std::move(tap), [this, name](const Error& error) {
+      services_, std::move(socket.descriptor), std::move(tap), [this, name](const Error& error) {
         report_error(name, error);
+        taps_.release_tap(name);
         connections_.erase(name);
       });
   spdlog::info("connected to socket={}", name);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "vhost_path/guest_connection.h"
+#include "vhost_path/tap_store.h"
 
 namespace blocknat::vhost_path {
 
@@ -22,6 +23,7 @@ class GuestDirectory {
 
   GuestConnection::Services services_;
   std::filesystem::path path_;
+  TapStore taps_;
   std::map<std::string, std::unique_ptr<GuestConnection>> connections_;
   std::map<std::string, std::string> errors_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 
 #include "io/device/ethernet.h"
@@ -38,6 +39,12 @@ inline std::string get_fabric_port_name(const std::string& device_name) {
 
 inline std::string get_guest_device_name(std::uint32_t vm) {
   return fmt::format("vnet{}", vm);
+}
+
+/// Returns the directory of the vhost-user sockets of a host's VMs.
+inline std::filesystem::path get_socket_directory(const RunSettings& settings,
+                                                  std::uint32_t host_index) {
+  return std::filesystem::path(settings.work_directory) / "sockets" / std::to_string(host_index);
 }
 
 }  // namespace blocknat::sim

@@ -56,6 +56,7 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
           fmt::format("udp:{}/{}", to_string(context.layout.vm_workers[worker].endpoint), index));
       break;
     case PacketPath::Tap:
+    case PacketPath::VhostUser:
       vm.set_interface(get_guest_device_name(index));
   }
   return vm;

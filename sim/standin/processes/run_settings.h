@@ -16,16 +16,23 @@ enum class PacketPath : std::uint8_t {
   /// Inside UDP datagrams, on the stand-in link.
   Datagram,
   /// On network devices, with a namespace per host and border, and a TAP device per VM.
-  Tap
+  Tap,
+  /// The same with a vhost-user device per VM, and a blocknat-vhost per host.
+  VhostUser
 };
-BOOST_DESCRIBE_ENUM(PacketPath, Datagram, Tap)
+BOOST_DESCRIBE_ENUM(PacketPath, Datagram, Tap, VhostUser)
+
+/// The uplink of blocknat-vhost. The DPDK device is a virtual one.
+enum class UplinkKind : std::uint8_t { AfXdp, Dpdk };
+BOOST_DESCRIBE_ENUM(UplinkKind, AfXdp, Dpdk)
 
 /// What translates the packets. All but the first are for comparison, and start no daemon.
 enum class NatKind : std::uint8_t { Blocknat, Nftables, NftablesVxlan, None };
 BOOST_DESCRIBE_ENUM(NatKind, Blocknat, Nftables, NftablesVxlan, None)
 
-/// The values of --packet-path and --nat, in the order of the enumerators.
-inline const std::vector<std::string> kPacketPathNames{"datagram", "tap"};
+/// The values of --packet-path, --uplink and --nat, in the order of the enumerators.
+inline const std::vector<std::string> kPacketPathNames{"datagram", "tap", "vhost-user"};
+inline const std::vector<std::string> kUplinkNames{"af-xdp", "dpdk"};
 inline const std::vector<std::string> kNatNames{"blocknat", "nftables", "nftables-vxlan", "none"};
 
 /// The inputs of a run. The launcher writes them to a file, from which each of its child
@@ -35,6 +42,8 @@ struct RunSettings {
   std::string scenario_text;
   double rate_scale = 1;
   PacketPath packet_path = PacketPath::Datagram;
+  UplinkKind uplink = UplinkKind::AfXdp;
+  std::uint32_t vhost_thread_count = 1;
   NatKind nat = NatKind::Blocknat;
   /// "tunnel" or "direct" replaces the scenario's setting.
   std::string egress;
@@ -76,11 +85,11 @@ struct RunSettings {
 };
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,
-                       internet_worker_count, batch_interval_us, packet_path, nat, egress,
-                       daemon_directory, interrupt_interval_us, launcher_id, pinned_cpus,
-                       requires_pinning, agent_arguments, border_arguments, controller_arguments,
-                       machine_addresses, machine_index, local_network, rack_network,
-                       switch_interval_us, compresses_bundles, work_directory,
-                       credentials_directory))
+                       internet_worker_count, batch_interval_us, packet_path, uplink,
+                       vhost_thread_count, nat, egress, daemon_directory, interrupt_interval_us,
+                       launcher_id, pinned_cpus, requires_pinning, agent_arguments,
+                       border_arguments, controller_arguments, machine_addresses, machine_index,
+                       local_network, rack_network, switch_interval_us, compresses_bundles,
+                       work_directory, credentials_directory))
 
 }  // namespace blocknat::sim

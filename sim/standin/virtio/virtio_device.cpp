@@ -8,7 +8,7 @@
 
 #include <cstring>
 
-#include "io/file.h"
+#include "io/detached_mount.h"
 
 namespace blocknat::sim {
 namespace {
@@ -69,7 +69,10 @@ struct MemoryTable {
 Result<std::unique_ptr<VirtioDevice>> VirtioDevice::listen(const Options& options) {
   std::unique_ptr<VirtioDevice> device(new VirtioDevice(options));
   BLOCKNAT_RETURN_IF_ERROR(device->allocate_memory());
-  const std::string& path = options.socket_path.native();
+  // The whole path may be too long for a socket's address.
+  const FileDescriptor directory(
+      open(options.socket_path.parent_path().c_str(), O_PATH | O_CLOEXEC));
+  const std::string path = get_descriptor_path(directory.get()) / options.socket_path.filename();
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.copy(address.sun_path, sizeof(address.sun_path) - 1) != path.size()) {
     return make_error("socket path {} exceeds {} bytes", path, sizeof(address.sun_path) - 1);
@@ -78,7 +81,7 @@ Result<std::unique_ptr<VirtioDevice>> VirtioDevice::listen(const Options& option
   device->listener_.reset(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (bind(device->listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
       ::listen(device->listener_.get(), 4) != 0) {
-    return make_system_error("cannot listen on {}", path);
+    return make_system_error("cannot listen on {}", options.socket_path.string());
   }
   BLOCKNAT_RETURN_IF_ERROR(device->watch_socket(device->listener_));
   return device;

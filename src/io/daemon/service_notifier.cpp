@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
 #include <cstdlib>
+#include <cstring>
 
 #include "io/file_descriptor.h"
 
@@ -21,15 +23,29 @@ const char* get_variable(const char* name) {
 
 }  // namespace
 
-void send_local_datagram(std::string_view path, std::string_view message) {
+void send_local_datagram(std::string_view path, std::string_view message, int attached_descriptor) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::size_t length = path.copy(address.sun_path, sizeof address.sun_path);
   if (path.starts_with('@')) {
     address.sun_path[0] = '\0';
   }
   const FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendto(descriptor.get(), message.data(), message.size(), MSG_DONTWAIT,
-         reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
+  iovec buffer{const_cast<char*>(message.data()), message.size()};
+  msghdr header{.msg_name = &address,
+                .msg_namelen = static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + length),
+                .msg_iov = &buffer,
+                .msg_iovlen = 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  if (attached_descriptor >= 0) {
+    header.msg_control = control.data();
+    header.msg_controllen = control.size();
+    cmsghdr* const rights = CMSG_FIRSTHDR(&header);
+    rights->cmsg_len = CMSG_LEN(sizeof(int));
+    rights->cmsg_level = SOL_SOCKET;
+    rights->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(rights), &attached_descriptor, sizeof(int));
+  }
+  sendmsg(descriptor.get(), &header, MSG_DONTWAIT);
 }
 
 ServiceNotifier::ServiceNotifier(EventLoop& loop, std::function<bool()> has_started)

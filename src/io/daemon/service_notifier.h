@@ -8,8 +8,10 @@
 namespace blocknat {
 
 /// Sends `message` to the Unix datagram socket at `path`, or drops it. A leading '@' selects an
-/// abstract address. Unlike sd_notify, it never blocks.
-void send_local_datagram(std::string_view path, std::string_view message);
+/// abstract address. Unlike sd_notify, it never blocks. It passes `attached_descriptor` unless that
+/// is -1.
+void send_local_datagram(std::string_view path, std::string_view message,
+                         int attached_descriptor = -1);
 
 /// Tells systemd that the daemon has started, and then that the thread of `loop` still runs. It
 /// does nothing without NOTIFY_SOCKET. See sd_notify(3).

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/nat/flow_prefetch.h"
 #include "base/random.h"
 #include "packet/parse.h"
 #include "vhost_path/forwarding/cached_map.h"
@@ -40,6 +41,11 @@ class Forwarder {
     ParsedPacket parsed;
     /// The VM that most likely has the flow, or null.
     VmView* vm = nullptr;
+    /// Its `record` is usable while `vm` has this VmView::get_mapping_count.
+    nat::FlowLookup flow{};
+    std::uint32_t mapping_count = 0;
+    /// Null unless the packet probably opens a flow.
+    const nat::PortHint* hint = nullptr;
     /// These two are for an inbound packet.
     std::uint64_t lease_id = 0;
     fastpath::LeaseOwners owners{};
@@ -61,6 +67,9 @@ class Forwarder {
   void prefetch_flows(std::span<Lookup> lookups);
   template <flow::Direction PacketDirection>
   void read_packet(const Lookup& lookup);
+  /// Like flow::track_packet, and without a search if the prefetch has found the record.
+  template <flow::Direction PacketDirection>
+  flow::Verdict track_packet(const Lookup& lookup, const VmView& vm);
   /// Returns false if the tracked packet exceeds a bandwidth limit, and must be dropped.
   template <flow::Direction PacketDirection>
   bool admit_packet(const Lookup& lookup);
@@ -101,6 +110,7 @@ class Forwarder {
   MonotonicTime round_time_;
   flow::Context context_{};
   std::array<Lookup, kMaxBurstSize> lookups_;
+  std::array<nat::NewFlowPrefetcher, kMaxBurstSize> prefetchers_{};
   /// By VM index.
   std::vector<std::unique_ptr<VmView>> views_{fastpath::kMaxVmCount};
   CachedMap<std::uint32_t, std::uint32_t> interface_owners_{maps_, maps_.maps.interface_owners};

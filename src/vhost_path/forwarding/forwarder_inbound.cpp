@@ -124,7 +124,7 @@ void Forwarder::read_uplink_frame(Lookup& lookup) {
       return false;
     }
     context_.view = &vm->get_tables();
-    const flow::Verdict verdict = flow::track_packet<kInbound>(context_, vm->get_state());
+    const flow::Verdict verdict = track_packet<kInbound>(lookup, *vm);
     if (verdict == flow::Verdict::NoFlow) {
       continue;
     }

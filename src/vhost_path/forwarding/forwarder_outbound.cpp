@@ -35,15 +35,19 @@ OffloadHeader get_packet_offloads(const Frame& frame) {
 
 /// The flow::FlowAccessor of one packet.
 struct Forwarder::OutboundFlows {
-  flow::Verdict track_packet() const { return flow::track_packet<kOutbound>(context, vm); }
-  flow::OpenResult open_flow() const { return flow::open_flow(context, vm); }
+  flow::Verdict track_packet() const {
+    return forwarder.track_packet<kOutbound>(lookup, *lookup.vm);
+  }
+  [[gnu::noinline]] flow::OpenResult open_flow() const {
+    return flow::open_flow(forwarder.context_, lookup.vm->get_state());
+  }
   bool can_defer_packet() const {
-    return context.time_ns <= flow::load_shared(settings.daemon_deadline_ns);
+    return forwarder.context_.time_ns <=
+           flow::load_shared(forwarder.maps_.settings.daemon_deadline_ns);
   }
 
-  flow::Context& context;
-  flow::VmState& vm;
-  const fastpath::AgentSettings& settings;
+  Forwarder& forwarder;
+  const Lookup& lookup;
 };
 
 void Forwarder::forward_guest_frames(const Guest& guest, std::span<Frame> frames) {
@@ -55,6 +59,7 @@ void Forwarder::forward_guest_frames(const Guest& guest, std::span<Frame> frames
     lookup.frame = &frames[index];
     lookup.packet = {};
     lookup.vm = nullptr;
+    lookup.lease_id = 0;
     if (vm != nullptr) [[likely]] {
       read_guest_frame(*vm, lookup);
     }
@@ -152,9 +157,11 @@ void Forwarder::forward_segments(const Guest& guest, const Lookup& lookup) {
           flow::PacketCheck::Passed) [[unlikely]] {
     return false;
   }
-  context_.random_bits = static_cast<std::uint32_t>(random_());
-  const flow::FlowDecision decision = flow::resolve_outbound_flow(
-      OutboundFlows{context_, vm.get_state(), maps_.settings}, context_, vm.get_state());
+  context_.random_bits =
+      lookup.hint != nullptr ? lookup.hint->random_bits : static_cast<std::uint32_t>(random_());
+  context_.first_probe = lookup.hint != nullptr ? lookup.hint->first_probe : 0;
+  const flow::FlowDecision decision =
+      flow::resolve_outbound_flow(OutboundFlows{*this, lookup}, context_, vm.get_state());
   if (decision != flow::FlowDecision::Forward && decision != flow::FlowDecision::Opened)
       [[unlikely]] {
     return decision == flow::FlowDecision::Refused && refuse_packet(vm, lookup);

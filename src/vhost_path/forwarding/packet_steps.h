@@ -32,7 +32,50 @@ inline VmView* Forwarder::load_vm(std::uint32_t vm_index) {
 }
 
 template <flow::Direction PacketDirection>
-void Forwarder::prefetch_flows(std::span<Lookup> /*lookups*/) {}
+void Forwarder::prefetch_flows(std::span<Lookup> lookups) {
+  constexpr bool kIsOutbound = PacketDirection == flow::Direction::Outbound;
+  for (Lookup& lookup : lookups) {
+    lookup.flow.bucket = nullptr;
+    lookup.flow.record = nullptr;
+    lookup.hint = nullptr;
+    if (lookup.vm != nullptr && lookup.vm->has_guest() && !lookup.packet.empty()) [[likely]] {
+      lookup.mapping_count = lookup.vm->get_mapping_count();
+      nat::prefetch_bucket<PacketDirection>(
+          lookup.vm->get_tables(), nat::make_key(PacketDirection, lookup.parsed), lookup.flow);
+    }
+  }
+  std::size_t new_flow_count = 0;
+  for (Lookup& lookup : lookups) {
+    if (lookup.flow.bucket == nullptr) [[unlikely]] {
+      continue;
+    }
+    if (!kIsOutbound || lookup.parsed.protocol != IpProtocol::Tcp ||
+        (view_header<TcpHeader>(&lookup.packet[sizeof(Ipv4Header)]).flags & kTcpSyn) == 0) {
+      nat::prefetch_record<PacketDirection>(lookup.flow);
+    }
+    if (kIsOutbound && lookup.flow.record == nullptr) {
+      nat::NewFlowPrefetcher& prefetcher = prefetchers_[new_flow_count++];
+      prefetcher.prefetch_destination(lookup.vm->get_tables(),
+                                      nat::make_key(PacketDirection, lookup.parsed), lookup.flow,
+                                      static_cast<std::uint32_t>(random_()));
+      lookup.hint = &prefetcher.get_hint();
+    }
+  }
+  const std::span prefetchers = std::span(prefetchers_).first(new_flow_count);
+  std::ranges::for_each(prefetchers, &nat::NewFlowPrefetcher::prefetch_range);
+  std::ranges::for_each(prefetchers, &nat::NewFlowPrefetcher::prefetch_tuple);
+}
+
+template <flow::Direction PacketDirection>
+flow::Verdict Forwarder::track_packet(const Lookup& lookup, const VmView& vm) {
+  const bool is_tracked =
+      lookup.flow.record != nullptr && lookup.vm == &vm &&
+      lookup.mapping_count == vm.get_mapping_count() &&
+      flow::track_known_packet<PacketDirection>(context_, vm.get_state(), *lookup.flow.record,
+                                                lookup.parsed.protocol == IpProtocol::Tcp);
+  return is_tracked ? flow::Verdict::Forward
+                    : flow::track_packet<PacketDirection>(context_, vm.get_state());
+}
 
 template <flow::Direction PacketDirection>
 void Forwarder::read_packet(const Lookup& lookup) {

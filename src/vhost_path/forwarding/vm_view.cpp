@@ -28,6 +28,7 @@ bool VmView::reload_port(const ForwardingState& state, std::uint64_t round_numbe
   const auto guest = state.guests.find(interface_.interface_index);
   if (guest == state.guests.end()) {
     mappings_ = {};
+    ++mapping_count_;
     for (Table& table : tables_) {
       table.shared_version = &table.version;
     }
@@ -67,6 +68,7 @@ bool VmView::map_table(std::uint32_t table_number) {
     return true;
   }
   table.shared_version = &table.version;
+  ++mapping_count_;
   // The flow code reads VmState::tables again, and may then index a newer and larger table. It
   // finds no flow and no port in the padding.
   Result<MemoryMapping> padding = map_memory(kMaxTableSize);

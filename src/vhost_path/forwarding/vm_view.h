@@ -16,8 +16,7 @@ class VmView final : private flow::FlowListener {
   VmView(const AgentMaps& maps, std::uint32_t vm_index);
 
   /// Applies the kernel programs' checks of the port. Returns false unless it is enabled and
-  /// belongs to a guest of `state`. The other methods, apart from is_unchanged, require a true
-  /// result.
+  /// belongs to a guest of `state`. The accessors require a true result.
   bool load_port(const ForwardingState& state, std::uint64_t round_number) {
     return round_number == round_number_ && is_unchanged() ? guest_ != nullptr
                                                            : reload_port(state, round_number);
@@ -34,6 +33,9 @@ class VmView final : private flow::FlowListener {
     return !has_egress_rules_ && (deadline_ns == 0 || time_ns < deadline_ns);
   }
 
+  bool has_guest() const { return guest_ != nullptr; }
+  /// Changes whenever a pointer into the tables may become invalid.
+  std::uint32_t get_mapping_count() const { return mapping_count_; }
   const Guest& get_guest() const { return *guest_; }
   const fastpath::VmInterface& get_interface() const { return interface_; }
   const flow::TableView& get_tables() const { return view_; }
@@ -60,6 +62,7 @@ class VmView final : private flow::FlowListener {
   const fastpath::VmPort& port_;
   std::uint64_t round_number_ = 0;
   std::uint32_t port_version_ = 0;
+  std::uint32_t mapping_count_ = 0;
   bool has_egress_rules_ = false;
   flow::TableSet table_set_{};
   std::array<Table, 2> tables_;

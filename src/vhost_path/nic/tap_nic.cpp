@@ -11,6 +11,14 @@ namespace blocknat::vhost_path {
 
 Result<std::unique_ptr<TapNic>> TapNic::open(const std::string& name) {
   BLOCKNAT_ASSIGN_OR_RETURN(descriptor, open_transient_tap_device(name));
+  return adopt(std::move(descriptor), name);
+}
+
+Result<std::unique_ptr<TapNic>> TapNic::adopt(FileDescriptor descriptor, const std::string& name) {
+  if (ifreq request{};
+      ioctl(descriptor.get(), TUNGETIFF, &request) != 0 || name != request.ifr_name) {
+    return make_error("the descriptor is not that of TAP device {}", name);
+  }
   auto nic = std::make_unique<TapNic>(std::move(descriptor), if_nametoindex(name.c_str()));
   nic->set_receive_offloads({});
   return nic;

@@ -16,9 +16,13 @@ class TapNic final : public Nic {
   /// the result. It blocks.
   static Result<std::unique_ptr<TapNic>> open(const std::string& name);
 
+  /// Fails unless `descriptor` is attached to the device `name`.
+  static Result<std::unique_ptr<TapNic>> adopt(FileDescriptor descriptor, const std::string& name);
+
   TapNic(FileDescriptor descriptor, unsigned interface_index)
       : descriptor_(std::move(descriptor)), interface_index_(interface_index) {}
 
+  int get_descriptor() const { return descriptor_.get(); }
   unsigned get_interface_index() const { return interface_index_; }
   /// Selects the offloads of the frames that receive_frames returns. It blocks.
   void set_receive_offloads(Offloads offloads);

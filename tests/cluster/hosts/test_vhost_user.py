@@ -34,7 +34,7 @@ def list_thread_states(process, name_prefix=""):
     return [text.rpartition(") ")[2][0] for text in texts if f"({name_prefix}" in text]
 
 
-def download_in_qemu(region, directory):
+def download_in_qemu(region, directory, interrupt_download):
     """A QEMU guest fetches a script, whose last line shows that all of it has arrived."""
     listener = region.cluster.create_socket("internet")
     listener.bind((SERVER_ADDRESS, 0))
@@ -62,21 +62,25 @@ def download_in_qemu(region, directory):
 
     page = ("#!ipxe\n" + f"# {'x' * 100}\n" * 4000 + f"imgfetch {url}/second\n").encode()
     with accept_request("/first") as connection:
-        connection.sendall(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(page), page))
+        connection.sendall(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(page), page[:100_000]))
+        interrupt_download()
+        connection.sendall(page[100_000:])
     accept_request("/second").close()
 
 
 @pytest.mark.skipif(not shutil.which("qemu-system-x86_64") or not IPXE_KERNEL.exists(), reason="needs QEMU and iPXE")
 @pytest.mark.parametrize("uplink", UPLINKS)
-def test_qemu_guest_downloads_a_file(create_cluster, tmp_path, uplink):
+def test_qemu_guest_downloads_a_file_through_restarts(create_cluster, tmp_path, uplink):
     with VhostRegion(create_cluster(), uplink) as region:
-        neighbor = region.add_guest("neighbor", "10.0.0.5")
-        region.wait_for_translation(neighbor.open_udp_flow())
-        initial_count = region.count_packets("inbound")
+        def restart_daemons():
+            stop_process(region.process)
+            region.start_daemon()
+            region.cluster.run_cli("dev", "kill", HOST)
+            region.cluster.run_cli("dev", "start", HOST)
 
-        download_in_qemu(region, tmp_path)
+        download_in_qemu(region, tmp_path, restart_daemons)
 
-        assert region.count_packets("inbound") > initial_count + 100
+        assert region.count_packets("inbound") > 100
 
 
 @pytest.mark.parametrize("uplink", UPLINKS)
@@ -188,6 +192,32 @@ def test_next_guest_on_a_socket_gets_no_reply_of_the_previous_one(create_cluster
             region.cluster.run_cli("dev", "start", HOST)
         region.wait_for_translation(guest.open_udp_flow())
 
+        assert not flow.passes_reply(timeout=1)
+
+
+@pytest.mark.parametrize("uplink", UPLINKS)
+def test_flows_survive_a_crash_of_the_process_unless_the_guest_is_replaced_meanwhile(create_cluster, uplink):
+    with VhostRegion(create_cluster(), uplink) as region:
+        guest = region.add_guest("web", "10.0.0.5")
+        flow, pair = guest.open_udp_flow(), guest.open_tcp_pair()
+        public_endpoint = flow.public_endpoint
+
+        stop_process(region.process)
+        region.start_daemon()
+
+        wait_until(flow.passes_reply, timeout=60)
+        region.wait_for_translation(flow)
+        assert flow.public_endpoint == public_endpoint
+        assert_connected(pair)
+
+        stop_process(region.process)
+        guest.stop_device()
+        guest.start_device()  # Its addresses and its UDP socket are the previous guest's.
+        flow.server.sendto(b"queued", public_endpoint)
+        region.start_daemon()
+
+        region.wait_for_translation(guest.open_udp_flow())
+        assert receive_token(flow.client, b"queued", timeout=0.1) is None
         assert not flow.passes_reply(timeout=1)
 
 

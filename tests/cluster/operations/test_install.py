@@ -54,7 +54,13 @@ def test_cmake_installation_runs_a_scenario(tmp_path):
 def test_debian_package_runs_a_scenario(tmp_path):
     subprocess.run(["cpack", "--config", BUILD_DIRECTORY / "CPackConfig.cmake", "-B", tmp_path], check=True)
     [package] = tmp_path.glob("blocknat_*.deb")
-    assert "libssl" in subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
+    dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True)
+    assert "libssl" in dependencies and "librte" not in dependencies and "libxdp" not in dependencies
+    [vhost_package] = tmp_path.glob("blocknat-vhost_*.deb")
+    subprocess.run(["dpkg-deb", "--extract", vhost_package, tmp_path / "vhost"], check=True)
+    subprocess.run([tmp_path / "vhost/usr/bin/blocknat-vhost", "--version"], check=True)
+    vhost_unit = (tmp_path / "vhost/usr/lib/systemd/system/blocknat-vhost.service").read_text()
+    assert "ExecStart=/usr/bin/blocknat-vhost " in vhost_unit
     subprocess.run(["dpkg-deb", "--extract", package, tmp_path / "root"], check=True)
     verify_installation(tmp_path / "root/usr", "/usr")
     # needrestart evaluates the file as Perl, and matches the keys of override_rc against unit names.

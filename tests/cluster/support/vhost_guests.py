@@ -2,12 +2,14 @@
 
 import contextlib
 import json
+import os
 import pathlib
 import re
 import socket
 import subprocess
 import sys
 import tempfile
+import threading
 
 import virtio_frontend
 from attachments import REGION, UdpFlow, run_ip_commands
@@ -50,6 +52,42 @@ def start_relay(namespace, socket_path, tap_name, has_offloads=True):
                           *["--no-offloads"] * (not has_offloads), stdout=subprocess.PIPE, text=True)
     assert relay.stdout.readline() == "listening\n"
     return relay
+
+
+class DescriptorStore:
+    """Stands in for systemd's file descriptor store of one service."""
+
+    def __init__(self, path):
+        self.path = path
+        self.descriptors = {}
+        self.socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        self.socket.bind(str(path))
+        self.thread = threading.Thread(target=self.handle_notifications, daemon=True)
+        self.thread.start()
+
+    def handle_notifications(self):
+        while (message := socket.recv_fds(self.socket, 1000, 1))[0]:
+            fields = dict(line.split("=") for line in message[0].decode().splitlines())
+            if "FDSTORE" in fields:
+                [self.descriptors[fields["FDNAME"]]] = message[1]
+            elif "FDSTOREREMOVE" in fields and fields["FDNAME"] in self.descriptors:
+                os.close(self.descriptors.pop(fields["FDNAME"]))
+
+    def start_service(self, namespace, *command):
+        descriptors = dict(self.descriptors)
+        assert len(descriptors) <= 1
+        redirection = "".join(f" 3<&{number} {number}<&-" for number in descriptors.values())
+        return start_process(namespace, "bash", "-c", 'LISTEN_PID=$$ exec "$@"' + redirection, "bash", *command,
+                             pass_fds=list(descriptors.values()),
+                             env={**os.environ, "NOTIFY_SOCKET": str(self.path), "LISTEN_FDS": str(len(descriptors)),
+                                  "LISTEN_FDNAMES": ":".join(descriptors)})
+
+    def close(self):
+        self.socket.sendto(b"", str(self.path))
+        self.thread.join()
+        self.socket.close()
+        for descriptor in self.descriptors.values():
+            os.close(descriptor)
 
 
 class Guest:
@@ -112,6 +150,7 @@ class VhostRegion:
         self.arguments = [f"--socket-directory={self.socket_directory}", f"--threads={thread_count}",
                           "--pin-directory=" + re.findall("BLOCKNAT_PIN_DIRECTORY=([^\0]+)", environment)[-1]]
         self.process = self.uplink_relay = None
+        self.store = self.resources.enter_context(contextlib.closing(DescriptorStore(self.directory / "notify")))
         if uplink == "dpdk":
             self.arguments.append(f"--uplink=dpdk:eth0:net_vhost0,iface={self.directory}/uplink,client=1")
             replace_underlay_with_tap(cluster)
@@ -129,7 +168,7 @@ class VhostRegion:
         self.resources.close()
 
     def start_daemon(self):
-        self.process = start_process(self.host_namespace, VHOST_PROGRAM, *self.arguments)
+        self.process = self.store.start_service(self.host_namespace, VHOST_PROGRAM, *self.arguments)
         self.resources.callback(stop_process, self.process)
         self.cluster.wait_for_listener(HOST, METRICS_PORT)
         self.read_metrics()  # It is answered once the uplinks are open.

@@ -25,6 +25,13 @@ std::string format_neighbor_command(const std::string& address, const std::strin
                      kLinkMacAddressText, device);
 }
 
+/// Adds one end of a VirtualNic's link.
+std::string format_tap_commands(const std::string& device) {
+  return fmt::format(
+      "tuntap add {0} mode tap vnet_hdr\nlink set {0} address {1} mtu {2} txqueuelen 16384 up\n",
+      device, kLinkMacAddressText, kUnderlayMtu);
+}
+
 /// Runs `ip_commands`, which set the veth `devices` up, and then makes those behave like NICs.
 /// From Linux 6.16 on, a queueing discipline holds what does not fit the peer's 256-packet ring.
 Status configure_namespace(const NetworkNamespace& network_namespace, const RunSettings& settings,
@@ -111,14 +118,22 @@ Status RunNetwork::create_links() {
     }
     const bool is_uplink = role == DeviceRole::BorderUplink;
     const std::string device = get_device_name(context_->settings, role, index);
-    const std::string& port = ports.emplace_back(get_fabric_port_name(device));
+    const std::string port = get_fabric_port_name(device);
+    const bool has_virtual_nic =
+        role == DeviceRole::HostUnderlay && context_->settings.uplink == UplinkKind::Dpdk;
+    if (!has_virtual_nic) {
+      ports.push_back(port);
+    }
     const std::string parameters =
         fmt::format("mtu {} numtxqueues 1 numrxqueues 1", is_uplink ? kUplinkMtu : kUnderlayMtu);
     // An uplink's port has another address, so that only the router port process takes its frames.
     commands +=
-        fmt::format("link add {} address {} {} up type veth peer name {} address {} {} netns {}\n",
-                    port, is_uplink ? "02:00:00:00:00:02" : kLinkMacAddressText, parameters, device,
-                    kLinkMacAddressText, parameters, get_namespace(node.name).get_path());
+        has_virtual_nic
+            ? format_tap_commands(port)
+            : fmt::format(
+                  "link add {} address {} {} up type veth peer name {} address {} {} netns {}\n",
+                  port, is_uplink ? "02:00:00:00:00:02" : kLinkMacAddressText, parameters, device,
+                  kLinkMacAddressText, parameters, get_namespace(node.name).get_path());
     if (!is_uplink) {
       commands += fmt::format("route add {} dev {} src {}\n", to_string(node.address), port,
                               to_string(layout.fabric_address));
@@ -161,7 +176,9 @@ Status RunNetwork::configure_host(std::size_t host_index,
   const RunSettings& settings = context_->settings;
   const NodeSpec& host = context_->layout.get_node(FaultTarget::Host, host_index);
   const std::string device = get_device_name(settings, DeviceRole::HostUnderlay, host_index);
-  std::string ip_commands = format_underlay_commands(host, device);
+  const bool has_virtual_nic = settings.uplink == UplinkKind::Dpdk;
+  std::string ip_commands =
+      (has_virtual_nic ? format_tap_commands(device) : "") + format_underlay_commands(host, device);
   if (!context_->layout.egress_ports.empty()) {
     ip_commands += fmt::format("route add default via {} dev {} onlink\n", kFabricNextHop, device);
   }
@@ -173,7 +190,8 @@ Status RunNetwork::configure_host(std::size_t host_index,
                                tap, kGuestQueueLength);
     tc_commands += fmt::format("qdisc add dev {} root noqueue\n", tap);
   }
-  return configure_namespace(get_namespace(host.name), settings, {device}, ip_commands,
+  return configure_namespace(get_namespace(host.name), settings,
+                             std::vector(has_virtual_nic ? 0 : 1, device), ip_commands,
                              tc_commands);
 }
 

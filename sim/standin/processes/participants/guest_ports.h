@@ -29,9 +29,17 @@ class GuestPorts : public PacketSink {
   virtual Duration take_hypervisor_time() { return {}; }
 };
 
+inline Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
 Result<std::unique_ptr<GuestPorts>> open_datagram_ports(const RunContext& context,
                                                         std::uint32_t worker_index);
 Result<std::unique_ptr<GuestPorts>> open_tap_ports(const RunContext& context,
                                                    std::uint32_t worker_index);
+Result<std::unique_ptr<GuestPorts>> open_vhost_user_ports(const RunContext& context,
+                                                          std::uint32_t worker_index);
 
 }  // namespace blocknat::sim

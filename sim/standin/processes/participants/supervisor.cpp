@@ -6,6 +6,7 @@
 #include "sim/standin/processes/network/run_network.h"
 #include "sim/standin/processes/participants/node_faults.h"
 #include "sim/standin/processes/participants/participant.h"
+#include "sim/standin/processes/participants/vhost_daemons.h"
 
 namespace blocknat::sim {
 namespace {
@@ -37,6 +38,7 @@ class Supervisor final : public Participant {
       return;
     }
     report_failure(cluster_.check_nodes());
+    report_failure(vhost_daemons_.check_daemons());
     // The fence command may kill a border at any time.
     for (const NodeSpec& border : context_.layout.borders) {
       sample_node(border, is_measuring_);
@@ -51,6 +53,7 @@ class Supervisor final : public Participant {
     } else if (command.type == CommandType::StartBorders) {
       start_nodes(NodeKind::Border);
     } else if (command.type == CommandType::StartAgents) {
+      report_failure(vhost_daemons_.start_daemons(context_, cluster_));
       start_nodes(NodeKind::Agent);
     } else if (command.type == CommandType::StartFault) {
       start_fault(command);
@@ -83,6 +86,7 @@ class Supervisor final : public Participant {
     for (const NodeSpec& node : cluster_.get_nodes()) {
       sample_node(node, is_measured);
     }
+    vhost_daemons_.sample_usage(usage_meter_, is_measured);
     for (const ReceiveThread& thread : receive_threads_) {
       usage_meter_.sample_receive_thread(get_charged_kind(thread.role), thread.thread_id,
                                          is_measured);
@@ -117,6 +121,7 @@ class Supervisor final : public Participant {
 
   launcher::LocalCluster& cluster_;
   NodeFaults faults_;
+  VhostDaemons vhost_daemons_;
   std::vector<ReceiveThread> receive_threads_ = list_receive_threads(context_.settings);
   bool is_measuring_ = false;
   std::string last_error_;

@@ -15,12 +15,6 @@ constexpr std::size_t kFrameCount = 512;
 /// Bounds the reads of one device, so that the others get their turn.
 constexpr std::size_t kMaxReadCount = 64;
 
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 /// A TAP device per VM, with one system call per frame. A write runs the host's ingress programs
 /// and its transmission, so the time in reads and writes is the hypervisor's, like that of a
 /// vhost-net thread. Frames are encoded and checked outside that time.

@@ -18,6 +18,8 @@ Result<std::unique_ptr<GuestPorts>> open_guest_ports(const RunContext& context,
   switch (context.settings.packet_path) {
     case PacketPath::Tap:
       return open_tap_ports(context, worker_index);
+    case PacketPath::VhostUser:
+      return open_vhost_user_ports(context, worker_index);
     case PacketPath::Datagram:
       break;
   }
