@@ -37,6 +37,9 @@ void AgentDaemon::apply_core_changes() {
   if (fast_path_driver_) {
     fast_path_driver_->apply_core_changes(get_monotonic_time());
   }
+  if (uplink_sampler_) {
+    uplink_sampler_->check_traffic(core_->get_last_event_time());
+  }
   core_timer_.set_deadline(core_->get_next_deadline());
 }
 
@@ -108,13 +111,18 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
                      memory_ ? memory_->get_location() : "private");
   BLOCKNAT_RETURN_IF_ERROR(create_core(inherited_state));
   BLOCKNAT_RETURN_IF_ERROR(start_fast_path(inherited_state != nullptr));
+  if (!configuration_.link) {
+    uplink_sampler_.emplace(loop_, *core_, configuration_.underlay.address,
+                            configuration_.fair_sharing, [this] { apply_core_changes(); });
+  }
   const MonitoredComponents components{*core_,
                                        *tunnel_socket_,
                                        socket_reader_,
                                        devices_,
                                        send_workers_,
                                        flow_log_,
-                                       fast_path_driver_ ? &*fast_path_driver_ : nullptr};
+                                       fast_path_driver_ ? &*fast_path_driver_ : nullptr,
+                                       uplink_sampler_ ? &uplink_sampler_->get_sharing() : nullptr};
   BLOCKNAT_ASSIGN_OR_RETURN(server, start_monitoring_server(loop_, configuration_.metrics,
                                                             make_monitoring_handlers(components)));
   monitoring_server_ = std::move(server);

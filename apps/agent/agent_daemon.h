@@ -144,6 +144,8 @@ class AgentDaemon final : private AgentEnvironment {
   std::vector<std::unique_ptr<UsageRecorder>> usage_recorders_;
   std::optional<FastPathDriver> fast_path_driver_;
   std::optional<SocketReader> socket_reader_;
+  /// Empty with stand-in VMs.
+  std::optional<UplinkSampler> uplink_sampler_;
   std::vector<std::unique_ptr<SessionClient>> sessions_;
   /// Of the first host. Further hosts exist only in simulations.
   std::shared_ptr<CredentialUpdater> credential_updater_;

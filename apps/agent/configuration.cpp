@@ -76,7 +76,8 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
                               .flow_log_path = options.flow_log_path,
                               .translator = options.translator,
                               .memory = options.memory,
-                              .worker_count = options.worker_count};
+                              .worker_count = options.worker_count,
+                              .fair_sharing = options.fair_sharing};
   if (configuration.flow_log_path.empty()) {
     configuration.flow_log_path = configuration.data_directory / "flows.jsonl";
   }

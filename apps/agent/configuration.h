@@ -24,6 +24,7 @@ struct Configuration {
   Duration batch_interval{};
   fastpath::Mode fast_path_mode = fastpath::Mode::Off;
   fastpath::AgentFastPathOptions fast_path;
+  FairSharingOptions fair_sharing;
 };
 
 /// Initializes the process and validates `options`. It does not disturb a running agent.

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "base/bandwidth.h"
 #include "io/link_faults.h"
 
 namespace blocknat::agent {
@@ -49,6 +50,20 @@ void add_agent_options(CLI::App& app, AgentOptions& options) {
                  "Minimum time between batches on a busy stand-in link")
       ->type_name("DURATION")
       ->capture_default_str();
+  app.add_option("--fair-sharing", options.fair_sharing.is_enabled,
+                 "Share a congested uplink equally among the VMs (default: on)")
+      ->type_name("on|off");
+  app.add_option_function<std::string>(
+         "--uplink-bandwidth",
+         [&options](const std::string& text) {
+           const Result<std::uint32_t> bandwidth = parse_bandwidth(text);
+           if (!bandwidth) {
+             throw CLI::ValidationError("--uplink-bandwidth", bandwidth.error().message);
+           }
+           options.fair_sharing.uplink_kbit_per_second = *bandwidth;
+         },
+         "Bandwidth of the host's uplinks, such as 10Gbit, if it is below their link speed")
+      ->type_name("BANDWIDTH");
   app.add_flag("--check", options.is_check_only, "Validate the options and credentials, then exit");
   app.add_flag("--detach", options.should_detach,
                "Stop the kernel programs and end the flows of a stopped agent, then exit");

@@ -6,6 +6,7 @@
 
 #include "agent/nat/config.h"
 #include "agent_runtime/agent_memory.h"
+#include "agent_runtime/uplink_sampler.h"
 #include "fastpath/mode.h"
 #include "io/daemon/daemon.h"
 
@@ -31,6 +32,7 @@ struct AgentOptions {
   std::size_t worker_count = 0;
   /// See BatchPacer.
   std::string batch_interval = "400us";
+  FairSharingOptions fair_sharing;
   bool is_check_only = false;
   bool should_detach = false;
 };

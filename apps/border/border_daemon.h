@@ -9,11 +9,13 @@
 #include "border_runtime/bird_monitor.h"
 #include "border_runtime/drop_reporter.h"
 #include "border_runtime/gossip_transport.h"
+#include "border_runtime/link_sampler.h"
 #include "border_runtime/marker_file.h"
 #include "border_runtime/path_prober.h"
 #include "border_runtime/state_writer.h"
 #include "border_runtime/worker.h"
 #include "io/http/http.h"
+#include "io/thread_task_runner.h"
 
 namespace blocknat::border {
 
@@ -34,6 +36,7 @@ class BorderDaemon final : private BorderOutputs {
   void send_report(const proto::BorderReport& report) override;
   void send_gossip(const std::string& peer_name, const proto::GossipMessage& message) override;
   void write_state(StateWrite write) override;
+  TaskRunner& get_task_runner() override { return task_runner_; }
   void mirror_changes(const ClusterState& state, const StateChanges& changes) override;
   void mirror_forwarding(bool is_forwarding) override;
   void mirror_relayed_hosts(const ClusterState& state,
@@ -50,6 +53,8 @@ class BorderDaemon final : private BorderOutputs {
   void handle_path_report(const PathReport& report);
   void handle_timeout();
   void update_idle_state(MonotonicTime current_time);
+  /// Requires `tun_services_`.
+  std::vector<Ipv4Address> list_local_addresses() const;
   bool is_uplink_up(MonotonicTime current_time) const;
   /// Acts on the core's condition and deadline. Called after each input to the core.
   void follow_core();
@@ -62,6 +67,7 @@ class BorderDaemon final : private BorderOutputs {
   FileDescriptor directory_lock_;
   /// Null if all packets are forwarded in user space.
   std::unique_ptr<fastpath::BorderFastPath> fast_path_;
+  ThreadTaskRunner task_runner_{loop_, [this] { handle_timeout(); }};
   BorderCore core_;
   StateWriter state_writer_;
   /// UplinkMonitor::has_had_steady_traffic.
@@ -81,6 +87,7 @@ class BorderDaemon final : private BorderOutputs {
   std::unique_ptr<HttpServer> monitoring_server_;
   BirdMonitor bird_monitor_;
   DropReporter drop_reporter_;
+  LinkSampler link_sampler_{loop_, core_.get_shared_state().get_flow_rate_limits()};
   Timer core_timer_;
   Timer exit_timer_;
   /// The daemon's own checks run at this time even if the core is never idle until its deadline.

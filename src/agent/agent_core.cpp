@@ -77,6 +77,12 @@ void AgentCore::handle_kernel_traffic(HostIndex host_index, MonotonicTime curren
   finish_event(current_time);
 }
 
+void AgentCore::update_limits(const nat::LimitUpdater& update) {
+  for (const auto& host : hosts_) {
+    host->get_translator().update_limits(update);
+  }
+}
+
 bool AgentCore::has_pending_packets() const {
   return std::ranges::any_of(
       hosts_, [](const auto& host) { return host->get_translator().has_pending_packets(); });
@@ -97,6 +103,7 @@ void AgentCore::flush_pending_packets(MonotonicTime current_time) {
 void AgentCore::handle_timeout(MonotonicTime current_time) {
   begin_event(current_time);
   borders_.handle_timeout(current_time);
+  admission_.handle_timeout(current_time);
   if (const auto round = repeat_schedule_.take_round(current_time)) {
     repeat_first_packets(*round);
   }
@@ -121,8 +128,9 @@ void AgentCore::handle_timeout(MonotonicTime current_time) {
 
 MonotonicTime AgentCore::get_next_deadline() const {
   const MonotonicTime host_deadline = timers_.empty() ? kNoDeadline : timers_.top().first;
-  return std::max(last_event_time_, std::min({host_deadline, borders_.get_next_deadline(),
-                                              repeat_schedule_.get_next_deadline()}));
+  return std::max(last_event_time_,
+                  std::min({host_deadline, borders_.get_next_deadline(),
+                            repeat_schedule_.get_next_deadline(), admission_.get_next_deadline()}));
 }
 
 void AgentCore::apply_stored_declaration(HostIndex host_index, const proto::HostConfig& config,

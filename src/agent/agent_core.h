@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "agent/host_agent.h"
+#include "agent/overload/admission_control.h"
 #include "agent/overload/flood_limiter.h"
-#include "agent/overload/load_shedder.h"
 #include "agent/paths/repeat_schedule.h"
 
 namespace blocknat::agent {
@@ -71,7 +71,10 @@ class AgentCore {
   void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets,
                              MonotonicTime current_time);
   /// The caller reports the state of its receive queues here.
-  LoadShedder& get_load_shedder() { return shedder_; }
+  AdmissionControl& get_admission() { return admission_; }
+  const AdmissionControl& get_admission() const { return admission_; }
+  /// Calls `update` for the VMs of every host.
+  void update_limits(const nat::LimitUpdater& update);
   /// The caller reports the state of its tunnel queue here, and enforces the limits.
   FloodLimiter& get_flood_limiter() { return flood_limiter_; }
   const FloodLimits& get_flood_limits() const { return flood_limiter_.get_limits(); }
@@ -97,6 +100,7 @@ class AgentCore {
   void handle_timeout(MonotonicTime current_time);
   /// At most one second after the last call.
   MonotonicTime get_next_deadline() const;
+  MonotonicTime get_last_event_time() const { return last_event_time_; }
 
   /// Sends or refuses the pending packets, and returns SavedState::handover for a reload.
   proto::HandoverState export_state(MonotonicTime current_time);
@@ -139,7 +143,7 @@ class AgentCore {
   void read_tunnel_datagram(const Datagram& datagram, MonotonicTime current_time);
   void discard_undeclared_datagram(const Datagram& datagram, MonotonicTime current_time);
   void read_link_datagram(const Datagram& datagram, MonotonicTime current_time);
-  void handle_control_frame(Ipv4Address source, const tunnel::Frame& frame, HostIndex host_index,
+  void handle_control_frame(Endpoint sender, const tunnel::Frame& frame, HostIndex host_index,
                             MonotonicTime current_time);
   void assign_host(nat::Packet& packet, HostIndex host_index);
   /// Looks up each packet's `port_handle`, and returns the packets whose port has a VM.
@@ -155,7 +159,7 @@ class AgentCore {
   BorderSelector border_selector_;
   BorderMonitor borders_;
   VmPortTable ports_;
-  LoadShedder shedder_;
+  AdmissionControl admission_{std::bind_front(&AgentCore::update_limits, this), tunnel_};
   FloodLimiter flood_limiter_;
   std::vector<std::unique_ptr<HostAgent>> hosts_;
   std::vector<HostSlot> host_slots_;

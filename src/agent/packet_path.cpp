@@ -70,10 +70,13 @@ void AgentCore::handle_device_packets(VmId vm_id, std::span<const std::span<std:
     counters_.drops[IngressDrop::Stalled] += packets.size();
     return;
   }
+  const std::size_t previous_flow_count = admission_.get_flow_count();
   for (const std::span<std::uint8_t> packet : packets) {
     add_outbound_packet(get_device_port(vm_id), packet, current_time);
   }
   forward_outbound_batch(current_time);
+  admission_.record_vm_read(vm_id, packets.size(),
+                            admission_.get_flow_count() - previous_flow_count, current_time);
   finish_event(current_time);
 }
 
@@ -85,7 +88,7 @@ void AgentCore::read_tunnel_datagram(const Datagram& datagram, MonotonicTime cur
   const SkippedFrames skipped = visit_host_frames(
       datagram, host_indexes_, [&](const tunnel::Frame& frame, HostIndex host_index) {
         if (frame.get_kind() != tunnel::FrameKind::Data) [[unlikely]] {
-          handle_control_frame(datagram.peer.address, frame, host_index, current_time);
+          handle_control_frame(datagram.peer, frame, host_index, current_time);
           return;
         }
         nat::Packet& packet = batch_[batch_size_++];
@@ -130,11 +133,18 @@ void AgentCore::read_link_datagram(const Datagram& datagram, MonotonicTime curre
   }
 }
 
-void AgentCore::handle_control_frame(Ipv4Address source, const tunnel::Frame& frame,
+void AgentCore::handle_control_frame(Endpoint sender, const tunnel::Frame& frame,
                                      HostIndex host_index, MonotonicTime current_time) {
+  const Ipv4Address source = sender.address;
   switch (frame.get_kind()) {
     case tunnel::FrameKind::ProbeReply:
       borders_.handle_probe_reply(source, frame.get_probe_reply(), current_time);
+      if (frame.get_probe_reply().is_congested) {
+        admission_.record_border_congestion(sender, frame.get_host_id(), current_time);
+      }
+      break;
+    case tunnel::FrameKind::FlowRateLimit:
+      admission_.handle_border_limit(source, frame.get_flow_rate_limit(), current_time);
       break;
     case tunnel::FrameKind::Echo:
       borders_.handle_echo(source, frame.get_host_id());
@@ -208,9 +218,8 @@ std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packet
 void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
   const std::span packets =
       identify_senders(std::span(batch_).first(std::exchange(batch_size_, 0)));
-  const std::size_t new_flow_count =
-      nat::translate_outbound(packets, current_time, shedder_.get_new_flow_limit());
-  shedder_.record_packets(packets.size(), new_flow_count, current_time);
+  const std::size_t new_flow_count = nat::translate_outbound(packets, current_time);
+  admission_.record_packets(packets.size(), new_flow_count);
   for (std::size_t index = 0; index < packets.size(); ++index) {
     const nat::Packet& packet = packets[index];
     const HostIndex host_index = batch_hosts_[index];
@@ -245,7 +254,7 @@ void AgentCore::repeat_first_packets(const RepeatSchedule::Round& round) {
 void AgentCore::forward_inbound_batch(MonotonicTime current_time) {
   const std::span packets = std::span(batch_).first(std::exchange(batch_size_, 0));
   nat::translate_inbound(packets, current_time);
-  shedder_.record_packets(packets.size(), 0, current_time);
+  admission_.record_packets(packets.size(), 0);
   flood_limiter_.record_packets(packets.size());
   for (const nat::Packet& packet : packets) {
     if (packet.should_forward) {

@@ -129,6 +129,20 @@ void collect_drop_metrics(const MonitoredComponents& components, MetricsWriter& 
   metrics.add_gauge("blocknat_agent_flood_limits",
                     "Pairs of public address and protocol whose inbound packets are sampled.",
                     core.get_flood_limits().size());
+  for (const auto& [cause, limit] : {std::pair{"host", core.get_admission().get_host_limit()},
+                                     {"border", core.get_admission().get_border_limit()}}) {
+    metrics.add_gauge("blocknat_agent_flow_rate_limit",
+                      "The new flows per second of each VM during an overload, and otherwise 0.",
+                      limit.value_or(0), {{"cause", cause}});
+  }
+  for (const auto& [name, direction] :
+       {std::pair{"outbound", flow::Direction::Outbound}, {"inbound", flow::Direction::Inbound}}) {
+    const FairSharing* const sharing = components.fair_sharing;
+    metrics.add_gauge("blocknat_agent_fair_share_bytes_per_second",
+                      "The limit on each VM while the uplink is congested, and otherwise 0.",
+                      sharing != nullptr ? sharing->get_share(direction).value_or(0) : 0,
+                      {{"direction", name}});
+  }
   metrics.add_counter("blocknat_agent_flow_log_dropped_events_total",
                       "Flow events that were not written to the flow log.",
                       components.flow_log.get_dropped_count());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/agent_core.h"
+#include "agent/overload/fair_sharing.h"
 #include "agent_runtime/fast_path_driver.h"
 #include "agent_runtime/flow_log.h"
 #include "agent_runtime/send_workers.h"
@@ -21,6 +22,8 @@ struct MonitoredComponents {
   const FlowLog& flow_log;
   /// Null without BPF maps.
   const FastPathDriver* fast_path;
+  /// Null with stand-in VMs.
+  const FairSharing* fair_sharing;
 };
 
 /// Values are sums over the hosts of the process, and no label has an unbounded set of values.

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "agent/overload/syn_filter.h"
 #include "io/clock.h"
 
 namespace blocknat::agent {
@@ -10,7 +9,7 @@ namespace {
 
 /// Below AgentCore::kMinStallDuration, because timers wait meanwhile.
 constexpr Duration kMaxTunnelReadDuration = 20ms;
-/// One read can return 20,000 bundled packets. The shedder decides anew after this many bytes.
+/// One read can return 20,000 bundled packets. The SYN filter decides anew after this many bytes.
 constexpr std::size_t kLinkSliceSize = 128 << 10;
 
 /// Removes at least one datagram, and about kLinkSliceSize bytes, from the start of `datagrams`.
@@ -80,7 +79,7 @@ void SocketReader::receive_tunnel_datagrams() {
   if (flood_filter_) {
     flood_filter_->update_filter();
   }
-  report_backlog();
+  report_backlog(start_time);
 }
 
 void SocketReader::receive_link_datagrams() {
@@ -88,26 +87,26 @@ void SocketReader::receive_link_datagrams() {
   const MonotonicTime arrival_time = read_time - link_socket_->get_queue_delay(read_time);
   std::span<const Datagram> datagrams = link_socket_->receive_datagrams();
   while (!datagrams.empty()) {
-    const std::span<const Datagram> slice = take_slice(datagrams);
-    handle_link_slice(slice, arrival_time);
-    if (!datagrams.empty()) {
-      core_.get_load_shedder().record_backlog(/*has_backlog=*/true, get_monotonic_time());
-    }
+    handle_link_slice(take_slice(datagrams), arrival_time);
   }
   on_core_input_();
-  report_backlog();
+  report_backlog(read_time);
 }
 
 void SocketReader::handle_link_slice(std::span<const Datagram> datagrams,
                                      MonotonicTime arrival_time) {
   const MonotonicTime current_time = get_monotonic_time();
-  if (!core_.get_load_shedder().should_drop_syns(current_time - arrival_time)) [[likely]] {
+  const Duration delay = current_time - arrival_time;
+  if (delay <= SynFilter::kMaxDelay && !core_.get_admission().is_overloaded()) [[likely]] {
     core_.handle_link_datagrams(datagrams, current_time);
     return;
   }
   std::vector<Datagram> filtered_datagrams(datagrams.begin(), datagrams.end());
   for (Datagram& datagram : filtered_datagrams) {
-    dropped_syn_count_ += remove_syn_records(datagram.bytes);
+    if (const std::size_t count = syn_filter_.remove_syns(datagram, delay, current_time)) {
+      dropped_syn_count_ += count;
+      core_.get_admission().record_shared_drop(count, current_time);
+    }
   }
   core_.handle_link_datagrams(filtered_datagrams, current_time);
 }
@@ -116,15 +115,18 @@ std::uint64_t SocketReader::query_link_drop_count() const {
   return link_socket_ != nullptr ? link_socket_->query_loss_count() + dropped_syn_count_ : 0;
 }
 
-void SocketReader::report_backlog() {
+void SocketReader::report_backlog(MonotonicTime start_time) {
   const MonotonicTime current_time = get_monotonic_time();
   const std::uint64_t expired_count =
       tunnel_socket_.get_counters().expired_count +
       (link_socket_ != nullptr ? link_socket_->get_counters().expired_count : 0);
   if (std::exchange(reported_expired_count_, expired_count) != expired_count) {
-    core_.get_load_shedder().record_discard(current_time);
+    core_.get_admission().record_shared_drop(/*syn_count=*/0, current_time);
   }
-  core_.get_load_shedder().record_backlog(has_backlog(), current_time);
+  core_.get_admission().record_shared_read({start_time, current_time, has_backlog()}, [this] {
+    return tunnel_socket_.query_backlog_size() +
+           (link_socket_ != nullptr ? link_socket_->query_backlog_size() : 0);
+  });
 }
 
 bool SocketReader::has_backlog() const {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "agent/agent_core.h"
+#include "agent/overload/syn_filter.h"
 #include "agent_runtime/batch_pacer.h"
 #include "agent_runtime/flood_filter.h"
 #include "fastpath/offload_expander.h"
@@ -36,7 +37,7 @@ class SocketReader {
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
   void handle_link_slice(std::span<const Datagram> datagrams, MonotonicTime arrival_time);
-  void report_backlog();
+  void report_backlog(MonotonicTime start_time);
   bool has_backlog() const;
 
   AgentCore& core_;
@@ -46,6 +47,7 @@ class SocketReader {
   BatchPacer link_pacer_;
   MonotonicTime last_tunnel_read_time_;
   std::uint64_t reported_expired_count_ = 0;
+  SynFilter syn_filter_;
   std::uint64_t dropped_syn_count_ = 0;
   fastpath::OffloadExpander offload_expander_;
   /// Disengaged with stand-in VMs, whose datagrams bundle the frames of many addresses.

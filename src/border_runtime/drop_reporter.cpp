@@ -7,7 +7,8 @@ void DropReporter::add_drops(std::span<const std::unique_ptr<Worker>> workers,
                              proto::BorderHealth& health) {
   std::uint64_t drop_count = 0;
   for (const auto& worker : workers) {
-    for (const auto reason : {DropReason::Overload, DropReason::Stall, DropReason::QueueOverflow}) {
+    for (const auto reason : {DropReason::Overload, DropReason::FirstPacketOverload,
+                              DropReason::Stall, DropReason::QueueOverflow}) {
       drop_count += worker->get_counters().get_drop_count(reason);
     }
   }

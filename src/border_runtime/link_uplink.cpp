@@ -25,6 +25,8 @@ class LinkUplink final : public Uplink {
       : socket_(std::move(socket)), routers_(std::move(routers)), sink_(*socket_, guard) {}
 
   int get_descriptor() const override { return socket_->get_descriptor(); }
+  bool has_backlog() const override { return socket_->has_backlog(); }
+  std::size_t query_backlog_size() const override { return socket_->query_backlog_size(); }
   std::size_t discard_queued() override { return socket_->discard_queued(); }
   void flush() override { bundler_.flush(); }
   bool can_loop_packets() const override { return true; }
@@ -75,10 +77,10 @@ class LinkUplink final : public Uplink {
     for (link::Record record; reader.read_record(record);) {
       if (record.kind == link::RecordKind::Packet) [[likely]] {
         packets_.push_back(record.packet);
-      } else if (record.kind == link::RecordKind::Hello) {
-        router_deadline_.store(current_time + link::kHelloTimeout, std::memory_order_relaxed);
       }
     }
+    // A router sends packets only while it hears this border, and its hellos wait behind them.
+    router_deadline_.store(current_time + link::kHelloTimeout, std::memory_order_relaxed);
     if (reader.is_malformed()) {
       forwarder.get_counters().count_drop(DropReason::MalformedFrame);
     }

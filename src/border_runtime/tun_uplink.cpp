@@ -59,6 +59,7 @@ class TunUplink final : public Uplink {
 
   /// The descriptor of a deleted device would poll as ready forever.
   int get_descriptor() const override { return is_deleted_ ? -1 : port_->get_descriptor(); }
+  bool has_backlog() const override { return port_->has_queued_frames(); }
   std::size_t discard_queued() override { return port_->discard_queued(); }
 
   /// Queues copies, so that TCP segments from separate datagrams leave in one write.

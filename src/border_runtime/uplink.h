@@ -20,6 +20,10 @@ class Uplink : public UplinkSink {
   virtual int get_descriptor() const = 0;
   /// Passes a bounded batch of queued packets to `forwarder`. Returns whether more may be queued.
   virtual bool receive_packets(Forwarder& forwarder, MonotonicTime current_time) = 0;
+  /// Returns whether the last receive_packets has left packets in the queue.
+  virtual bool has_backlog() const = 0;
+  /// Returns their buffer space, or 0 if that is unknown.
+  virtual std::size_t query_backlog_size() const { return 0; }
   /// Drops what is queued for reception, and returns the number of datagrams or packets.
   virtual std::size_t discard_queued() = 0;
   /// Sends what send_packets and announce_state have queued.

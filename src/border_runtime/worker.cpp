@@ -14,6 +14,8 @@ namespace {
 
 /// Reading a backlog before the flush makes bundles grow with the load.
 constexpr int kMaxReadsPerBundledBatch = 16;
+/// Bounds the delay of the replies, hellos and timers that wait for the end of a batch.
+constexpr Duration kMaxBatchDuration = 2ms;
 /// Keeps the large batches of a congested TUN uplink from starving requests and probes.
 constexpr std::uint64_t kInboundPacketsPerTunnelRead = 64;
 
@@ -44,8 +46,9 @@ Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
   auto guard = std::make_unique<StallGuard>();
   BLOCKNAT_ASSIGN_OR_RETURN(tunnel_socket, open_socket(options, options.underlay.port));
   BLOCKNAT_ASSIGN_OR_RETURN(uplink, open_uplink(options, worker_index == 0, tun_services, *guard));
-  std::unique_ptr<Worker> worker(
-      new Worker(std::move(guard), std::move(tunnel_socket), std::move(uplink), shared_state));
+  std::unique_ptr<Worker> worker(new Worker(std::move(guard), std::move(tunnel_socket),
+                                            std::move(uplink), shared_state,
+                                            {worker_index, options.worker_count}));
   const Duration batch_interval = options.routers.empty() ? 0s : options.batch_interval;
   worker->thread_ = std::jthread(std::bind_front(&Worker::run_loop, worker.get()),
                                  worker_index == 0, batch_interval);
@@ -53,12 +56,14 @@ Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
 }
 
 Worker::Worker(std::unique_ptr<StallGuard> guard, std::unique_ptr<DatagramSocket> tunnel_socket,
-               std::unique_ptr<Uplink> uplink, SharedState& shared_state)
+               std::unique_ptr<Uplink> uplink, SharedState& shared_state,
+               OverloadGuard::WorkerPosition position)
     : guard_(std::move(guard)),
       tunnel_socket_(std::move(tunnel_socket)),
       uplink_(std::move(uplink)),
       tunnel_sink_(*tunnel_socket_, *guard_),
       forwarder_(shared_state, tunnel_bundler_, *uplink_),
+      overload_guard_(shared_state.get_flow_rate_limits(), forwarder_.get_counters(), position),
       state_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {}
 
 void Worker::set_routing_state(link::HelloState state) {
@@ -77,6 +82,7 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
     if (batch_time_ >= next_tick_time) {
       next_tick_time = batch_time_ + Forwarder::kTimeoutInterval;
       count_kernel_drops();
+      overload_guard_.take_sample(batch_time_);
       if (is_primary) {
         forwarder_.handle_timeout(batch_time_);
       }
@@ -88,8 +94,7 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
       announced_state = routing_state_;
       uplink_->announce_state(announced_state);
     }
-    tunnel_bundler_.flush();
-    uplink_->flush();
+    finish_batch();
     // Like interrupt moderation: a wake-up and a datagram each cost as much as hundreds of bundled
     // packets. A packet that finds the worker idle is still forwarded at once.
     if (!has_backlog && batch_interval > 0s) {
@@ -125,10 +130,20 @@ bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
     receive_tunnel_backlog((inbound_packets.get_value() - previous_inbound_count) /
                            kInboundPacketsPerTunnelRead);
   }
-  for (int read_count = 1; has_backlog && read_count < max_read_count; ++read_count) {
+  for (int read_count = 1; has_backlog && read_count < max_read_count &&
+                           get_border_time() < batch_time_ + kMaxBatchDuration;
+       ++read_count) {
     has_backlog = receive_packets(/*reads_tunnel=*/true, /*reads_uplink=*/true);
   }
   return has_backlog;
+}
+
+void Worker::finish_batch() {
+  tunnel_bundler_.flush();
+  uplink_->flush();
+  overload_guard_.record_read(
+      {batch_time_, get_border_time(), tunnel_socket_->has_backlog() || uplink_->has_backlog()},
+      [this] { return tunnel_socket_->query_backlog_size() + uplink_->query_backlog_size(); });
 }
 
 void Worker::receive_tunnel_backlog(std::uint64_t max_read_count) {
@@ -154,12 +169,13 @@ void Worker::count_kernel_drops() {
 bool Worker::receive_packets(bool reads_tunnel, bool reads_uplink) {
   bool has_backlog = false;
   if (reads_tunnel) {
-    offload_expander_.expand_datagrams(tunnel_socket_->receive_datagrams(),
-                                       [this](std::span<const Datagram> datagrams) {
-                                         for (const Datagram& datagram : datagrams) {
-                                           forwarder_.handle_tunnel_datagram(datagram, batch_time_);
-                                         }
-                                       });
+    offload_expander_.expand_datagrams(
+        tunnel_socket_->receive_datagrams(), [this](std::span<const Datagram> datagrams) {
+          for (const Datagram& datagram : datagrams) {
+            forwarder_.handle_tunnel_datagram(overload_guard_.filter_datagram(datagram),
+                                              batch_time_);
+          }
+        });
     has_backlog = tunnel_socket_->has_backlog();
   }
   if (reads_uplink) {

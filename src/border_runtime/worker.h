@@ -4,6 +4,7 @@
 #include <memory>
 #include <thread>
 
+#include "border/forwarding/overload_guard.h"
 #include "border_runtime/options.h"
 #include "border_runtime/stall_guard.h"
 #include "border_runtime/tun_uplink.h"
@@ -34,13 +35,16 @@ class Worker {
 
  private:
   Worker(std::unique_ptr<StallGuard> guard, std::unique_ptr<DatagramSocket> tunnel_socket,
-         std::unique_ptr<Uplink> uplink, SharedState& shared_state);
+         std::unique_ptr<Uplink> uplink, SharedState& shared_state,
+         OverloadGuard::WorkerPosition position);
 
   void run_loop(const std::stop_token& stop_token, bool is_primary, Duration batch_interval);
   /// Waits for packets until `deadline` and forwards one batch. Returns whether more may be queued.
   bool forward_batch(MonotonicTime deadline, int max_read_count);
   bool receive_packets(bool reads_tunnel, bool reads_uplink);
   void receive_tunnel_backlog(std::uint64_t max_read_count);
+  /// Sends the batch's output.
+  void finish_batch();
   void count_kernel_drops();
 
   std::unique_ptr<StallGuard> guard_;
@@ -49,6 +53,7 @@ class Worker {
   GuardedSink tunnel_sink_;
   Bundler tunnel_bundler_{tunnel_sink_};
   Forwarder forwarder_;
+  OverloadGuard overload_guard_;
   fastpath::OffloadExpander offload_expander_;
   /// When the current batch began.
   MonotonicTime batch_time_;

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 #include "base/time.h"
 
@@ -9,6 +10,12 @@ namespace blocknat {
 
 inline MonotonicTime get_monotonic_time() {
   return std::chrono::steady_clock::now();
+}
+
+inline Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 /// Returns the wall clock. It may be wrong or jump: use it for display only.

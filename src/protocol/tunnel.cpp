@@ -13,6 +13,7 @@ constexpr std::uint32_t kDrainedFlag = 8;
 constexpr std::uint32_t kUplinkIdleFlag = 16;
 constexpr std::uint32_t kUplinkOutageFlag = 32;
 constexpr std::uint32_t kLacksRouterHopFlag = 64;
+constexpr std::uint32_t kCongestedFlag = 1024;
 /// Release 0.2.0 also uses the flags 128, 256 and 512, and the high half in an AddressProbe.
 /// The UplinkHistory of a ProbeReply or an UplinkReport has the two highest bits.
 constexpr std::uint32_t kUplinkHistoryShift = 30;
@@ -30,9 +31,10 @@ struct ControlFrame {
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
   /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
-  /// the count and port of a BorderMember, or kKernelEchoArgument.
+  /// the count and port of a BorderMember, a highest rate or a limit, or kKernelEchoArgument.
   boost::endian::big_uint32_t argument = 0;
-  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash.
+  /// In a WitnessReply, the contact age in milliseconds. In a Probe, the revision hash. In a
+  /// FlowRateReport, the total rate.
   boost::endian::big_uint32_t flags = 0;
   boost::endian::big_uint64_t revision_epoch = 0;
   boost::endian::big_uint64_t revision_sequence = 0;
@@ -85,7 +87,7 @@ void append_control(Bundler& bundler, Endpoint destination, const ProbeReply& re
                 (reply.is_uplink_idle ? kUplinkIdleFlag : 0) |
                 (reply.suspects_uplink_outage ? kUplinkOutageFlag : 0) |
                 (reply.lacks_router_hop ? kLacksRouterHopFlag : 0) |
-                to_flags(reply.uplink_history)});
+                (reply.is_congested ? kCongestedFlag : 0) | to_flags(reply.uplink_history)});
 }
 
 void append_control(Bundler& bundler, Endpoint destination, const Fenced& fenced) {
@@ -183,6 +185,22 @@ void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& 
                 .flags = to_flags(report.history)});
 }
 
+void append_control(Bundler& bundler, Endpoint destination, const FlowRateReport& report) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::FlowRateReport,
+                .host_id = report.host_id.get_value(),
+                .argument = report.highest_rate,
+                .flags = report.total_rate});
+}
+
+void append_control(Bundler& bundler, Endpoint destination, const FlowRateLimit& limit) {
+  append_frame(bundler, destination, {},
+               {.kind = FrameKind::FlowRateLimit,
+                .host_id = limit.host_id.get_value(),
+                .argument = limit.limit,
+                .flags = limit.is_congested ? kCongestedFlag : 0});
+}
+
 Probe Frame::get_probe() const {
   const ControlFrame frame = load_frame(bytes_);
   return {.host_id = get_host_id(),
@@ -205,7 +223,8 @@ ProbeReply Frame::get_probe_reply() const {
           .is_uplink_idle = (frame.flags & kUplinkIdleFlag) != 0,
           .suspects_uplink_outage = (frame.flags & kUplinkOutageFlag) != 0,
           .lacks_router_hop = (frame.flags & kLacksRouterHopFlag) != 0,
-          .uplink_history = frame.get_uplink_history()};
+          .uplink_history = frame.get_uplink_history(),
+          .is_congested = (frame.flags & kCongestedFlag) != 0};
 }
 
 Fenced Frame::get_fenced() const {
@@ -274,13 +293,23 @@ UplinkReport Frame::get_uplink_report() const {
   return {get_host_id(), load_frame(bytes_).get_uplink_history()};
 }
 
+FlowRateReport Frame::get_flow_rate_report() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), frame.argument, frame.flags};
+}
+
+FlowRateLimit Frame::get_flow_rate_limit() const {
+  const ControlFrame frame = load_frame(bytes_);
+  return {get_host_id(), frame.argument, (frame.flags & kCongestedFlag) != 0};
+}
+
 std::size_t FrameReader::get_control_frame_size() const {
   if (remaining_.size() < kControlFrameSize) {
     return 0;
   }
   const auto& header = *reinterpret_cast<const ControlHeader*>(remaining_.data());
   const bool is_valid = header.is_valid() && header.kind >= FrameKind::Probe &&
-                        header.kind <= FrameKind::UplinkReport;
+                        header.kind <= FrameKind::FlowRateLimit;
   return is_valid ? kControlFrameSize : 0;
 }
 

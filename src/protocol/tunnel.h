@@ -71,6 +71,8 @@ struct ProbeReply {
   /// Address probes are on, but the border has no Ethernet next hop to which it could send them.
   bool lacks_router_hop = false;
   UplinkHistory uplink_history = UplinkHistory::NoSteadyTraffic;
+  /// One of the border's queues has a backlog, and it requests FlowRateReport frames.
+  bool is_congested = false;
 
   bool operator==(const ProbeReply&) const = default;
 };
@@ -208,6 +210,27 @@ struct EgressPermit {
   bool operator==(const EgressPermit&) const = default;
 };
 
+/// Agent to a border that is congested: the new flows per second that the host has admitted.
+struct FlowRateReport {
+  HostId host_id;
+  /// Those of its busiest VM, and of all.
+  std::uint32_t highest_rate = 0;
+  std::uint32_t total_rate = 0;
+
+  bool operator==(const FlowRateReport&) const = default;
+};
+
+/// Border to agent, in answer to a FlowRateReport.
+struct FlowRateLimit {
+  HostId host_id;
+  /// The new flows per second that each VM may open, or 0 for any number.
+  std::uint32_t limit = 0;
+  /// As in a ProbeReply.
+  bool is_congested = false;
+
+  bool operator==(const FlowRateLimit&) const = default;
+};
+
 /// Appends a data frame header and returns the `packet_size` bytes that follow it, which the
 /// caller fills with an IPv4 packet whose total length is exactly `packet_size`.
 inline std::uint8_t* append_data(Bundler& bundler, Endpoint destination, HostId host_id,
@@ -232,6 +255,8 @@ void append_control(Bundler& bundler, Endpoint destination, const BorderMember& 
 void append_control(Bundler& bundler, Endpoint destination, const EgressRequest& request);
 void append_control(Bundler& bundler, Endpoint destination, const EgressPermit& permit);
 void append_control(Bundler& bundler, Endpoint destination, const UplinkReport& report);
+void append_control(Bundler& bundler, Endpoint destination, const FlowRateReport& report);
+void append_control(Bundler& bundler, Endpoint destination, const FlowRateLimit& limit);
 
 /// A view of one well-formed frame.
 class Frame {
@@ -262,6 +287,8 @@ class Frame {
   EgressRequest get_egress_request() const;
   EgressPermit get_egress_permit() const;
   UplinkReport get_uplink_report() const;
+  FlowRateReport get_flow_rate_report() const;
+  FlowRateLimit get_flow_rate_limit() const;
 
  private:
   const DataHeader& get_header() const {

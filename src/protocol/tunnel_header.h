@@ -28,6 +28,8 @@ enum class FrameKind : uint8_t {
   EgressRequest = 0x8d,
   EgressPermit = 0x8e,
   UplinkReport = 0x8f,
+  FlowRateReport = 0x90,
+  FlowRateLimit = 0x91,
 };
 
 /// Geneve header (RFC 8926) and its one option, followed on the wire by an IPv4 packet.

@@ -51,11 +51,26 @@ TEST(SynFilterTest, KeepsEveryOtherByteInOrder) {
     const std::size_t malformed_size = random.draw_below(20);
     input.insert(input.end(), malformed_size, 0xff);
     expected.insert(expected.end(), malformed_size, 0xff);
-    std::span<std::uint8_t> datagram = input;
+    Datagram datagram{{}, input};
 
-    ASSERT_EQ(remove_syn_records(datagram), syn_count);
-    ASSERT_EQ(Bytes(datagram.begin(), datagram.end()), expected);
+    ASSERT_EQ(SynFilter().remove_syns(datagram, SynFilter::kMaxDelay + 1ms, {}), syn_count);
+    ASSERT_EQ(Bytes(datagram.bytes.begin(), datagram.bytes.end()), expected);
   }
+}
+
+TEST(SynFilterTest, DropsTheSynsOfAHeavyVmFirst) {
+  SynFilter filter;
+  const auto count_drops = [&](std::uint32_t port_number, Duration queue_delay) {
+    Bytes record = make_record(IpProtocol::Tcp, kTcpSyn, port_number, 40);
+    Datagram datagram{{}, record};
+    return filter.remove_syns(datagram, queue_delay, {});
+  };
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(count_drops(1, SynFilter::kMaxHeavyDelay), 0U);
+  }
+  EXPECT_EQ(count_drops(1, SynFilter::kMaxDelay), 1U);
+  EXPECT_EQ(count_drops(2, SynFilter::kMaxDelay), 0U);
+  EXPECT_EQ(count_drops(2, SynFilter::kMaxDelay + 1ms), 1U);
 }
 
 /// A reader whose first batch takes longer than a SYN may wait.
@@ -76,11 +91,15 @@ class SlowReaderTest : public testing::Test {
     const auto tunnel = open_socket();
     const auto link = open_socket();
     AgentCore core({}, environment, *tunnel, link.get(), get_monotonic_time());
-    core.get_load_shedder().record_backlog(true, get_monotonic_time() - 2s);
+    const MonotonicTime start_time = get_monotonic_time();
+    for (MonotonicTime time = start_time - 1s; time < start_time; time += 1ms) {
+      core.get_admission().record_shared_read({time, time, /*has_backlog=*/true},
+                                              [] { return 0U; });
+    }
     Bytes syn = make_record(IpProtocol::Tcp, kTcpSyn, 1, 40);
     tunnel->send_datagrams(
         std::vector(batch_count * kBatchSize, Datagram{link->get_local_endpoint(), syn}));
-    Duration delay = LoadShedder::kMaxOverloadSynDelay + 1ms;
+    Duration delay = SynFilter::kMaxHeavyDelay + 1ms;
     const SocketReader reader(loop, core, {*tunnel, link.get()}, 0s,
                               [&] { std::this_thread::sleep_for(std::exchange(delay, 0s)); });
     const DatagramCounters& counters = link->get_counters();

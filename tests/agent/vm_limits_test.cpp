@@ -63,8 +63,9 @@ TEST_F(VmLimitsTest, ShareLimitsBytesAndPacketsUntilItExpires) {
 
 TEST_F(VmLimitsTest, OverloadLimitAdmitsOneBurstAndItsRateUntilItExpires) {
   limits.overload_interval_ns = kSecondNs / 100;
+  limits.overload_burst_ns = kSecondNs / 2;
   limits.overload_end_ns = time_ns + 10 * kSecondNs;
-  EXPECT_NEAR(offer_flows(), 1000 + kOverloadBurstFlowCount, 1);
+  EXPECT_NEAR(offer_flows(), 1050, 1);
   EXPECT_EQ(offer_flows(), 100'000);
 }
 

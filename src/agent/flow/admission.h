@@ -33,6 +33,12 @@ inline bool is_destination_denied(const VmState& vm, const Key& key) {
   return false;
 }
 
+/// Returns false if the VM is at its limit for an overload, and otherwise counts a flow toward it.
+[[gnu::always_inline]] inline bool admit_during_overload(const Context& context) {
+  VmLimits* const limits = find_vm_limits(context);
+  return limits == nullptr || take_overload_token(*limits, context.time_ns);
+}
+
 /// Returns 0 and sets `context.refusal_reason` unless the VM may open the flow in `context.key`.
 BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
   const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
@@ -51,8 +57,7 @@ BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
              load_shared(vm->rate_limiter_full_ns) + vm->connection_interval_ns >
                  context->time_ns + kRateBurstNs) {
     context->refusal_reason = RefusalReason::VmRateLimit;
-  } else if (VmLimits* const limits = find_vm_limits(*context);
-             limits != nullptr && !take_overload_token(*limits, context->time_ns)) {
+  } else if (!admit_during_overload(*context)) {
     context->refusal_reason = RefusalReason::Overloaded;
   } else {
     return 1;

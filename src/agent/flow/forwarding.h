@@ -151,11 +151,17 @@ inline FlowDecision refuse_flow(const Context& context, VmState& vm, RefusalReas
 FlowDecision resolve_outbound_flow(FlowAccessor auto flows, Context& context, VmState& vm) {
   const Verdict verdict = flows.track_packet();
   if (verdict == Verdict::Forward) [[likely]] {
+    if (!is_initial_syn(context.segment.flags) || context.flow.control.state != FlowState::Opening)
+        [[likely]] {
+      return FlowDecision::Forward;
+    }
     // Only the agent can clear a peer's earlier connection.
-    const bool is_blocked =
-        is_initial_syn(context.segment.flags) && context.flow.control.state == FlowState::Opening &&
-        (context.flow.control.flags & kHasUnansweredStalePeer) != 0 && !flows.can_defer_packet();
-    return is_blocked ? refuse_flow(context, vm, RefusalReason::AgentDown) : FlowDecision::Forward;
+    if ((context.flow.control.flags & kHasUnansweredStalePeer) != 0 && !flows.can_defer_packet()) {
+      return refuse_flow(context, vm, RefusalReason::AgentDown);
+    }
+    // The SYNs that an overload has dropped return together, and would renew it.
+    return admit_during_overload(context) ? FlowDecision::Forward
+                                          : refuse_flow(context, vm, RefusalReason::Overloaded);
   }
   if (verdict != Verdict::NoFlow) {
     return FlowDecision::Mismatch;

@@ -14,8 +14,6 @@ inline constexpr uint64_t kTrafficBurstNs = 250'000'000;
 /// Packets up to this size may overdraw a bucket by another burst, so that acknowledgments,
 /// handshakes and DNS pass while the VM's bulk traffic is at the limit.
 inline constexpr uint32_t kMaxSmallPacketSize = 256;
-/// The flows that a VM below its overload limit may open at once.
-inline constexpr uint64_t kOverloadBurstFlowCount = 64;
 
 struct TrafficBucket {
   /// The bucket has a token from this time on.
@@ -38,6 +36,8 @@ struct alignas(64) VmLimits {
   /// Between new flows, until `overload_end_ns`.
   uint64_t overload_interval_ns;
   uint64_t overload_end_ns;
+  /// The time for which the VM can save up flows, and then open them at once.
+  uint64_t overload_burst_ns;
 
   // Written by the packet paths.
   alignas(64) uint64_t next_flow_ns;
@@ -75,9 +75,8 @@ inline bool take_overload_token(VmLimits& limits, uint64_t time_ns) {
   if (load_shared(limits.next_flow_ns) > time_ns) {
     return false;
   }
-  const uint64_t interval_ns = load_shared(limits.overload_interval_ns);
-  consume_tokens(limits.next_flow_ns, time_ns, (kOverloadBurstFlowCount - 1) * interval_ns,
-                 interval_ns);
+  consume_tokens(limits.next_flow_ns, time_ns, load_shared(limits.overload_burst_ns),
+                 load_shared(limits.overload_interval_ns));
   return true;
 }
 

@@ -20,18 +20,26 @@ bool is_syn_packet(std::span<const std::uint8_t> packet) {
 
 }  // namespace
 
-std::size_t remove_syn_records(std::span<std::uint8_t>& datagram) {
+std::size_t SynFilter::remove_syns(Datagram& datagram, Duration queue_delay,
+                                   MonotonicTime current_time) {
+  const auto is_too_late = [&](std::uint32_t port_number) {
+    const bool is_heavy =
+        senders_.record_packet(hash_value(datagram.peer) + port_number, current_time);
+    return queue_delay > (is_heavy ? kMaxHeavyDelay : kMaxDelay);
+  };
+  std::span<std::uint8_t>& bytes = datagram.bytes;
   std::size_t syn_count = 0;
   std::size_t read_size = 0;
   std::size_t kept_size = 0;
   const auto keep_bytes = [&](std::size_t size) {
-    std::memmove(datagram.data() + kept_size, datagram.data() + read_size, size);
+    std::memmove(bytes.data() + kept_size, bytes.data() + read_size, size);
     kept_size += size;
   };
-  link::RecordReader reader(datagram);
+  link::RecordReader reader(bytes);
   for (link::Record record; reader.read_record(record);) {
     const std::size_t record_size = link::kRecordHeaderSize + record.packet.size();
-    if (record.kind == link::RecordKind::Packet && is_syn_packet(record.packet)) {
+    if (record.kind == link::RecordKind::Packet && is_syn_packet(record.packet) &&
+        is_too_late(record.port_number)) {
       ++syn_count;
     } else {
       keep_bytes(record_size);
@@ -39,9 +47,9 @@ std::size_t remove_syn_records(std::span<std::uint8_t>& datagram) {
     read_size += record_size;
   }
   if (reader.is_malformed()) {
-    keep_bytes(datagram.size() - read_size);
+    keep_bytes(bytes.size() - read_size);
   }
-  datagram = datagram.first(kept_size);
+  bytes = bytes.first(kept_size);
   return syn_count;
 }
 

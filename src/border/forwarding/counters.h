@@ -27,6 +27,8 @@ enum class DropReason : std::uint8_t {
   ReassemblyTimeout,
   /// Inbound: the uplink was congested, and the destination was among the busiest.
   Overload,
+  /// Outbound: the worker had a backlog, and this was a SYN or DNS query of a busy sender.
+  FirstPacketOverload,
   /// The datagram was queued while the process was stalled.
   Stall,
   /// The kernel had no room in the queue of the tunnel socket or the uplink, or it had expired.
@@ -41,8 +43,8 @@ enum class DropReason : std::uint8_t {
 inline constexpr auto kDropReasonNames = std::to_array<std::string_view>(
     {"not_forwarding", "malformed_frame", "malformed_packet", "unsupported_protocol",
      "unknown_sender", "lease_mismatch", "forbidden_destination", "no_lease", "revoked_block",
-     "invalid_fragment", "reassembly_timeout", "overload", "stall", "queue_overflow", "send_error",
-     "fast_path_error"});
+     "invalid_fragment", "reassembly_timeout", "overload", "first_packet_overload", "stall",
+     "queue_overflow", "send_error", "fast_path_error"});
 static_assert(kDropReasonNames.size() == static_cast<std::size_t>(DropReason::FastPathError) + 1);
 
 /// A counter that one thread increments, without a locked instruction, and any thread reads.

@@ -64,18 +64,24 @@ void Forwarder::handle_control_frame(tunnel::Frame frame, Ipv4Address sender) {
     const SharedState::UplinkStatus uplink_status = shared_state_.get_uplink_status();
     tunnel::append_control(
         tunnel_bundler_, *underlay,
-        tunnel::ProbeReply{.host_id = probe.host_id,
-                           .border_id = view_.border_id,
-                           .sequence = probe.sequence,
-                           .is_forwarding = view_.is_forwarding && view_.is_uplink_up,
-                           .prefers_others = view_.prefers_others,
-                           .revision = view_.revision,
-                           .loops_address_probes = uplink_.can_loop_packets(),
-                           .membership_digest = view_.membership_digest,
-                           .is_uplink_idle = uplink_status.is_idle,
-                           .suspects_uplink_outage = uplink_status.suspects_outage,
-                           .lacks_router_hop = uplink_.lacks_router_hop(),
-                           .uplink_history = shared_state_.get_uplink_history()});
+        tunnel::ProbeReply{
+            .host_id = probe.host_id,
+            .border_id = view_.border_id,
+            .sequence = probe.sequence,
+            .is_forwarding = view_.is_forwarding && view_.is_uplink_up,
+            .prefers_others = view_.prefers_others,
+            .revision = view_.revision,
+            .loops_address_probes = uplink_.can_loop_packets(),
+            .membership_digest = view_.membership_digest,
+            .is_uplink_idle = uplink_status.is_idle,
+            .suspects_uplink_outage = uplink_status.suspects_outage,
+            .lacks_router_hop = uplink_.lacks_router_hop(),
+            .uplink_history = shared_state_.get_uplink_history(),
+            .is_congested = shared_state_.get_flow_rate_limits().is_congested(current_time_)});
+  } else if (frame.get_kind() == tunnel::FrameKind::FlowRateReport) {
+    tunnel::append_control(tunnel_bundler_, *underlay,
+                           shared_state_.get_flow_rate_limits().answer_report(
+                               frame.get_flow_rate_report(), current_time_));
   } else if (frame.get_kind() == tunnel::FrameKind::UplinkReport) {
     shared_state_.record_uplink_report(frame.get_uplink_report());
   } else if (frame.get_kind() == tunnel::FrameKind::WitnessReply) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "border/forwarding/echo_window.h"
+#include "border/forwarding/flow_rate_limits.h"
 #include "border/forwarding/forwarding_table.h"
 #include "border/forwarding/relay_table.h"
 #include "border/forwarding/revocation_index.h"
@@ -90,6 +91,7 @@ class SharedState {
 
   UnverifiableDatagramLog& get_unverifiable_datagrams() { return unverifiable_datagrams_; }
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
+  FlowRateLimits& get_flow_rate_limits() { return flow_rate_limits_; }
 
   /// A border is idle while none of its workers, nor its fast path, forwards inbound packets.
   void set_idle(bool is_idle) { is_idle_.store(is_idle, std::memory_order_relaxed); }
@@ -150,6 +152,7 @@ class SharedState {
   RelayTable relay_table_;
   UnverifiableDatagramLog unverifiable_datagrams_;
   WitnessMailbox witness_mailbox_;
+  FlowRateLimits flow_rate_limits_;
   std::atomic<bool> is_idle_ = false;
   std::atomic<UplinkStatus> uplink_status_{UplinkStatus{false, false}};
   std::atomic<tunnel::UplinkHistory> uplink_history_ = tunnel::UplinkHistory::Unknown;

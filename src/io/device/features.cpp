@@ -90,6 +90,13 @@ Status request_device_feature(const std::string& device, const std::string& feat
   return run_ethtool_command(device, &request);
 }
 
+std::uint32_t query_link_speed_mbit(const std::string& device) {
+  ethtool_cmd command{.cmd = ETHTOOL_GSET};
+  const std::uint32_t speed =
+      run_ethtool_command(device, &command) ? ethtool_cmd_speed(&command) : 0;
+  return speed == static_cast<std::uint32_t>(SPEED_UNKNOWN) ? 0 : speed;
+}
+
 bool is_tap_device(unsigned interface_index) {
   std::array<char, IFNAMSIZ> name{};
   ethtool_drvinfo request{.cmd = ETHTOOL_GDRVINFO};

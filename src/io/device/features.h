@@ -15,6 +15,9 @@ Result<std::set<std::string>> list_active_features(const std::string& device);
 Status request_device_feature(const std::string& device, const std::string& feature,
                               bool is_enabled);
 
+/// Returns 0 if the device does not report its speed.
+std::uint32_t query_link_speed_mbit(const std::string& device);
+
 bool is_tap_device(unsigned interface_index);
 
 /// Returns whether a packet socket's offload header can describe UDP segments, as since Linux 6.2.

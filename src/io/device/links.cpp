@@ -70,6 +70,7 @@ Link parse_link(const nlmsghdr* message) {
   link.forwards_ipv4 = settings[IPV4_DEVCONF_FORWARDING - 1] != 0;
   link.tag = settings[IPV4_DEVCONF_TAG - 1];
   link.peer_index = link.kind == "veth" ? read_value<std::uint32_t>(find(IFLA_LINK)) : 0;
+  link.parent_index = link.kind == "vlan" ? read_value<std::uint32_t>(find(IFLA_LINK)) : 0;
   link.has_remote_peer = link.kind == "veth" && find(IFLA_LINK_NETNSID) != nullptr;
   if (link.has_remote_peer) {
     link.peer_namespace_id = read_value<std::uint32_t>(find(IFLA_LINK_NETNSID));

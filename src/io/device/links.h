@@ -34,6 +34,8 @@ struct Link {
   std::uint32_t peer_namespace_id = 0;
   /// Of a veth's peer, in the peer's namespace, or 0.
   unsigned peer_index = 0;
+  /// Of a VLAN device's parent, or 0.
+  unsigned parent_index = 0;
   /// A TUN or TAP device that outlasts its process.
   bool is_persistent = false;
   bool has_carrier = false;

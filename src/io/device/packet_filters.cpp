@@ -53,12 +53,14 @@ Result<std::vector<QueueingDiscipline>> list_queueing_disciplines() {
   std::vector<QueueingDiscipline> disciplines;
   const auto add_discipline = [&](const nlmsghdr* message) {
     const auto& body = get_body<tcmsg>(message);
-    disciplines.push_back(
-        {.interface_index = static_cast<unsigned>(body.tcm_ifindex),
-         .kind = read_string(find_attribute<tcmsg>(message, TCA_KIND)),
-         .handle = body.tcm_handle,
-         .parent = body.tcm_parent,
-         .drop_count = read_value<tc_stats>(find_attribute<tcmsg>(message, TCA_STATS)).drops});
+    const auto statistics = read_value<tc_stats>(find_attribute<tcmsg>(message, TCA_STATS));
+    disciplines.push_back({.interface_index = static_cast<unsigned>(body.tcm_ifindex),
+                           .kind = read_string(find_attribute<tcmsg>(message, TCA_KIND)),
+                           .handle = body.tcm_handle,
+                           .parent = body.tcm_parent,
+                           .drop_count = statistics.drops,
+                           .overlimit_count = statistics.overlimits,
+                           .backlog_bytes = statistics.backlog});
     return true;
   };
   if (!RoutingRequest(RTM_GETQDISC, NLM_F_DUMP, tcmsg{})

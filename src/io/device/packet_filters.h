@@ -16,6 +16,9 @@ struct QueueingDiscipline {
   std::uint32_t handle = 0;
   std::uint32_t parent = 0;
   std::uint32_t drop_count = 0;
+  /// The times that a shaper has had to wait.
+  std::uint32_t overlimit_count = 0;
+  std::uint32_t backlog_bytes = 0;
 };
 
 Result<std::vector<QueueingDiscipline>> list_queueing_disciplines();

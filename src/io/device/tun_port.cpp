@@ -24,15 +24,15 @@ std::span<const std::span<std::uint8_t>> TunPort::receive_packets() {
   const bool reads_large_batch =
       has_expired || has_turned_over || current_time < large_batch_end_time_;
   const auto packets = receive_batches(reads_large_batch ? kMaxBatchCount : 1);
-  const bool has_queued_frames = has_backlog();
-  is_congested_ = reads_large_batch && has_queued_frames;
+  has_queued_frames_ = has_backlog();
+  is_congested_ = reads_large_batch && has_queued_frames_;
   if (is_congested_) {
     large_batch_end_time_ = current_time + kCongestionMemory;
   }
-  if (has_expired && has_queued_frames) {
+  if (has_expired && has_queued_frames_) {
     expired_count_ += discard_queued();
   }
-  const bool continues_timer = has_queued_frames && !has_expired && !has_turned_over;
+  const bool continues_timer = has_queued_frames_ && !has_expired && !has_turned_over;
   timed_frame_count_ = continues_timer && backlog_timer_.has_backlog()
                            ? timed_frame_count_ + get_batch_frame_count()
                            : 0;

@@ -24,6 +24,8 @@ class TunPort final : public DevicePort {
   std::span<const std::span<std::uint8_t>> receive_packets() override;
   /// Returns the number of frames that receive_packets has discarded since the previous call.
   std::size_t take_expired_count() { return std::exchange(expired_count_, 0); }
+  /// Returns whether the last reception left frames in the queue.
+  bool has_queued_frames() const { return has_queued_frames_; }
   /// Returns whether the last reception found thousands of frames in a backlog that does not end.
   bool is_congested() const { return is_congested_; }
 
@@ -35,6 +37,7 @@ class TunPort final : public DevicePort {
   std::size_t timed_frame_count_ = 0;
   std::size_t expired_count_ = 0;
   bool is_congested_ = false;
+  bool has_queued_frames_ = false;
   MonotonicTime large_batch_end_time_;
 };
 

@@ -103,15 +103,16 @@ LinkFault find_link_fault(Ipv4Address peer) {
 }
 
 void throttle_transfer(Ipv4Address peer, std::size_t byte_count) {
-  // The credit makes up for a late wake-up, so that the rate does not depend on the machine's load.
+  // A late wake-up is credited, so that the rate depends little on the machine's load.
   constexpr Duration kMaxCredit = 5ms;
   constexpr Duration kMinSleepDuration = 100us;
-  thread_local MonotonicTime end_time;
+  thread_local Duration debt{};
   if (const unsigned rate = find_link_fault(peer).throttle_mbit_per_second; rate != 0) {
-    const MonotonicTime current_time = get_monotonic_time();
-    end_time = std::max(end_time, current_time - kMaxCredit) + Duration(byte_count * 8000 / rate);
-    if (end_time > current_time + kMinSleepDuration) {
-      std::this_thread::sleep_for(end_time - current_time);
+    debt += Duration(byte_count * 8000 / rate);
+    if (debt > kMinSleepDuration) {
+      const MonotonicTime start_time = get_monotonic_time();
+      std::this_thread::sleep_for(debt);
+      debt = std::max(debt - (get_monotonic_time() - start_time), -kMaxCredit);
     }
   }
 }

@@ -12,7 +12,6 @@ import pytest
 
 from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import wait_until
-from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import SERVER_ADDRESS
 
 UDP_SEGMENT = 103
@@ -107,7 +106,6 @@ def test_starved_agent_discards_the_old_packets_of_a_vm(create_cluster):
     wait_until(flow.passes_both)
 
 
-@mark_known_bug("N159", "new flows that saturate the kernel path are not refused")
 def test_new_flows_that_saturate_the_kernel_path_are_refused(create_cluster):
     cluster = start_region(create_cluster(), "on")
     declare_vm(cluster, "quiet", "10.0.0.1", "port0")
@@ -125,11 +123,11 @@ def test_new_flows_that_saturate_the_kernel_path_are_refused(create_cluster):
 
     # The first 40 rounds give the agent time to react.
     results = [send_after_new_flows() for _ in range(60)][40:]
-    assert_fixed(all(results), f"the established flow lost {results.count(False)} of {len(results)} requests")
+    assert all(results), f"the established flow lost {results.count(False)} of {len(results)} requests"
+    assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") > 0
 
 
 @pytest.mark.exclusive
-@mark_known_bug("N203", "a backlog in a VM's own queue does not start the load shedder", is_race=True)
 def test_new_flows_that_overflow_their_vms_queue_are_refused(create_cluster):
     cluster = start_region(create_cluster(), "off")
     declare_vm(cluster, "busy", "10.0.0.2", "port0")
@@ -141,7 +139,7 @@ def test_new_flows_that_overflow_their_vms_queue_are_refused(create_cluster):
     senders = [cluster.spawn_in("busy", "taskset", "-c", str(cpu), "python3", "-c", NEW_FLOW_SENDER)
                for cpu in cpus[1:3]]
     try:
-        # The shedder starts after a backlog of 1 s.
+        # Refusals start after a backlog of 1 s.
         time.sleep(2)
         results = [flow.passes_request(timeout=0.2) for _ in range(10)]
     finally:
@@ -150,5 +148,5 @@ def test_new_flows_that_overflow_their_vms_queue_are_refused(create_cluster):
             sender.wait()
 
     refusal_count = cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded")
-    assert_fixed(all(results) or refusal_count > 0,
-                 f"the established flow lost {results.count(False)} of 10 requests, and no flow was refused")
+    assert all(results) or refusal_count > 0, \
+        f"the established flow lost {results.count(False)} of 10 requests, and no flow was refused"

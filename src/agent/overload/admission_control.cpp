@@ -1,0 +1,163 @@
+#include "agent/overload/admission_control.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blocknat::agent {
+namespace {
+
+/// A device's reader takes this many frames per turn, so a full batch stands for a backlog.
+constexpr std::size_t kFullBatchSize = 64;
+
+/// The flows that a VM may open at once. One that keeps reaching the limit gets few, because its
+/// bursts would refill the queue.
+constexpr double kLightBurstFlowCount = 64;
+constexpr double kHeavyBurstFlowCount = 4;
+constexpr Duration kRefusalMemory = 500ms;
+
+bool was_refused(const flow::VmState& state, std::uint64_t time_ns) {
+  return flow::load_shared(state.last_refusal_reason) == flow::RefusalReason::Overloaded &&
+         flow::load_shared(state.last_refusal_ns) + kRefusalMemory.count() > time_ns;
+}
+
+std::optional<double> get_lower_limit(std::optional<double> first, std::optional<double> second) {
+  return first && second ? std::min(first, second) : std::max(first, second);
+}
+
+}  // namespace
+
+bool AdmissionControl::Queue::take_sample(double highest_flow_rate, MonotonicTime current_time) {
+  const double seconds = to_seconds(current_time - std::exchange(sample_time, current_time));
+  congestion::Pressure pressure = monitor.take_sample(current_time);
+  flow_count += dropped_flow_count;
+  pressure.loss_fraction = static_cast<double>(std::exchange(dropped_flow_count, 0)) /
+                           std::max(static_cast<double>(flow_count), 1.0);
+  const auto take_rate = [=](std::size_t& count) {
+    return seconds > 0 ? static_cast<double>(std::exchange(count, 0)) / seconds : 0;
+  };
+  controller.record_sample(
+      pressure, {highest_flow_rate, take_rate(flow_count), take_rate(packet_count)}, current_time);
+  return controller.get_limit() || pressure.backlog_fraction > 0;
+}
+
+void AdmissionControl::record_vm_read(VmId vm_id, std::size_t packet_count,
+                                      std::size_t new_flow_count, MonotonicTime current_time) {
+  const bool has_backlog = packet_count >= kFullBatchSize;
+  auto entry = vm_queues_.find(vm_id);
+  if (entry == vm_queues_.end()) [[likely]] {
+    if (!has_backlog || new_flow_count == 0) {
+      return;
+    }
+    start_sampling(current_time);
+    entry = vm_queues_.emplace(vm_id, kVmQueueGracePeriod).first;
+    entry->second.take_sample(/*highest_flow_rate=*/0, current_time);
+  }
+  Queue& queue = entry->second;
+  queue.packet_count += packet_count;
+  queue.flow_count += new_flow_count;
+  queue.monitor.record_read({current_time, current_time, has_backlog}, [] { return 0U; });
+}
+
+void AdmissionControl::record_border_congestion(Endpoint border, HostId host_id,
+                                                MonotonicTime current_time) {
+  borders_.record_congestion(border, host_id, current_time);
+  start_sampling(current_time);
+}
+
+void AdmissionControl::handle_border_limit(Ipv4Address source, const tunnel::FlowRateLimit& limit,
+                                           MonotonicTime current_time) {
+  const std::optional<double> previous_limit = borders_.get_limit();
+  borders_.handle_limit(source, limit, current_time);
+  if (borders_.get_limit() != previous_limit) {
+    publish_limits(current_time);
+  }
+}
+
+void AdmissionControl::set_uplink_limits(std::map<VmId, double> limits,
+                                         MonotonicTime current_time) {
+  if (!limits.empty() || !uplink_limits_.empty()) {
+    uplink_limits_ = std::move(limits);
+    uplink_limit_end_time_ = current_time + kLimitLifetime;
+    start_sampling(current_time);
+    publish_limits(current_time);
+  }
+}
+
+void AdmissionControl::start_sampling(MonotonicTime current_time) {
+  if (next_sample_time_ == kNoDeadline) {
+    next_sample_time_ = current_time + congestion::kSampleInterval;
+    read_counters(current_time);
+    shared_queue_.take_sample(/*highest_flow_rate=*/0, current_time);
+  }
+}
+
+void AdmissionControl::handle_timeout(MonotonicTime current_time) {
+  if (current_time < next_sample_time_) {
+    return;
+  }
+  read_counters(current_time);
+  double highest_flow_rate = 0;
+  double total_flow_rate = 0;
+  for (const auto& [vm_id, vm] : meter_.get_vms()) {
+    highest_flow_rate = std::max(highest_flow_rate, vm.rates.flows);
+    total_flow_rate += vm.rates.flows;
+  }
+  borders_.send_reports(highest_flow_rate, total_flow_rate, current_time);
+  const bool is_shared_queue_busy = shared_queue_.take_sample(highest_flow_rate, current_time);
+  for (auto entry = vm_queues_.begin(); entry != vm_queues_.end();) {
+    const auto vm = meter_.get_vms().find(entry->first);
+    const bool is_busy = vm != meter_.get_vms().end() &&
+                         entry->second.take_sample(vm->second.rates.flows, current_time);
+    entry = is_busy ? std::next(entry) : vm_queues_.erase(entry);
+  }
+  if (current_time >= uplink_limit_end_time_) {
+    uplink_limits_.clear();
+  }
+  publish_limits(current_time);
+  next_sample_time_ = is_shared_queue_busy || borders_.has_congested_border() ||
+                              !vm_queues_.empty() || !uplink_limits_.empty()
+                          ? current_time + congestion::kSampleInterval
+                          : kNoDeadline;
+}
+
+void AdmissionControl::read_counters(MonotonicTime current_time) {
+  visit_vms_([&](const flow::VmState& state, const flow::VmLimits& limits) {
+    meter_.read_counters(state, limits, current_time);
+  });
+  meter_.finish_interval(current_time);
+}
+
+std::optional<double> AdmissionControl::find_own_limit(VmId vm_id) const {
+  std::optional<double> limit;
+  if (const auto queue = vm_queues_.find(vm_id); queue != vm_queues_.end()) {
+    limit = queue->second.controller.get_limit();
+  }
+  if (const auto uplink = uplink_limits_.find(vm_id); uplink != uplink_limits_.end()) {
+    limit = get_lower_limit(limit, uplink->second);
+  }
+  return limit;
+}
+
+void AdmissionControl::publish_limits(MonotonicTime current_time) {
+  const std::uint64_t time_ns = current_time.time_since_epoch().count();
+  const std::optional<double> common_limit = get_lower_limit(get_host_limit(), get_border_limit());
+  visit_vms_([&](const flow::VmState& state, flow::VmLimits& limits) {
+    const VmId vm_id(state.vm_id);
+    const std::optional<double> limit = get_lower_limit(common_limit, find_own_limit(vm_id));
+    if (!limit) {
+      flow::store_shared(limits.overload_end_ns, 0);
+      return;
+    }
+    const auto vm = meter_.get_vms().find(vm_id);
+    const bool is_heavy = was_refused(state, time_ns) ||
+                          (limits.overload_end_ns <= time_ns && vm != meter_.get_vms().end() &&
+                           vm->second.rates.flows > *limit);
+    const double interval_ns = 1e9 / *limit;
+    flow::store_shared(limits.overload_interval_ns, interval_ns);
+    flow::store_shared(limits.overload_burst_ns,
+                       interval_ns * (is_heavy ? kHeavyBurstFlowCount : kLightBurstFlowCount));
+    flow::store_shared(limits.overload_end_ns, time_ns + kLimitLifetime.count());
+  });
+}
+
+}  // namespace blocknat::agent

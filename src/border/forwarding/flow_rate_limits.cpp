@@ -1,0 +1,35 @@
+#include "border/forwarding/flow_rate_limits.h"
+
+#include <algorithm>
+
+namespace blocknat::border {
+
+void FlowRateLimits::record_sample(std::size_t queue_id, const QueueSample& sample,
+                                   MonotonicTime current_time) {
+  const std::scoped_lock lock(mutex_);
+  erase_if(reports_, [=](const auto& entry) { return current_time >= entry.second.end_time; });
+  congestion::FlowLoad load{.packet_rate = sample.packet_rate};
+  for (const auto& [host_id, report] : reports_) {
+    load.highest_flow_rate = std::max<double>(load.highest_flow_rate, report.rates.highest_rate);
+    load.total_flow_rate += report.rates.total_rate;
+  }
+  load.total_flow_rate = std::min(load.total_flow_rate, sample.outbound_packet_rate);
+  controllers_[queue_id].record_sample(sample.pressure, load, current_time);
+  double lowest_limit = UINT32_MAX;
+  for (const auto& [id, controller] : controllers_) {
+    lowest_limit = std::min(lowest_limit, controller.get_limit().value_or(lowest_limit));
+  }
+  limit_ = lowest_limit < UINT32_MAX ? static_cast<std::uint32_t>(lowest_limit) : 0;
+  if (limit_ != 0 || sample.pressure.is_lasting) {
+    record_backlog(current_time);
+  }
+}
+
+tunnel::FlowRateLimit FlowRateLimits::answer_report(const tunnel::FlowRateReport& report,
+                                                    MonotonicTime current_time) {
+  const std::scoped_lock lock(mutex_);
+  reports_[report.host_id] = {report, current_time + kReportLifetime};
+  return {.host_id = report.host_id, .limit = limit_, .is_congested = is_congested(current_time)};
+}
+
+}  // namespace blocknat::border

@@ -1,0 +1,1 @@
+blocknat_add_library(congestion DEPENDS blocknat_base)

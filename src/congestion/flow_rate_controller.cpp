@@ -1,0 +1,93 @@
+#include "congestion/flow_rate_controller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace blocknat::congestion {
+namespace {
+
+/// The weight of the earlier samples in the load. An overloaded reader works in bursts.
+constexpr double kLoadMemory = 0.7;
+constexpr double kSaturatedBacklogFraction = 0.8;
+/// Up to this, the limit rises.
+constexpr double kTargetBacklogFraction = 0.1;
+/// Each consecutive saturated sample lowers the limit by one more step, up to the maximum.
+constexpr double kDecreaseStep = 0.05;
+constexpr double kMaxDecrease = 0.5;
+/// After a larger decrease, one sample is skipped, because it cannot show the effect yet.
+constexpr double kMinSlowDecrease = 0.14;
+/// An overload that has outlasted the grace period starts at this step.
+constexpr int kInitialSaturatedCount = 6;
+/// A queue that drops more than this part does not drain by itself.
+constexpr double kMaxDrainingLoss = 0.1;
+/// After a backlog, the limit returns quickly to this part of the one at which that began.
+constexpr double kReturnFraction = 0.93;
+constexpr double kMaxReturnIncrease = 0.08;
+/// Beyond that, the increase per sample doubles after each kSamplesPerDoubling, which finds a
+/// capacity that has risen within two seconds.
+constexpr double kInitialIncrease = 0.0025;
+constexpr int kSamplesPerDoubling = 4;
+constexpr int kMaxDoublingCount = 7;
+/// A limit above this multiple of the highest rate refuses nothing.
+constexpr double kUnusedLimitFactor = 2;
+
+}  // namespace
+
+void FlowRateController::record_sample(const Pressure& pressure, const FlowLoad& load,
+                                       MonotonicTime current_time) {
+  load_ = {std::max(load.highest_flow_rate, kLoadMemory * load_.highest_flow_rate),
+           load.total_flow_rate + kLoadMemory * load_.total_flow_rate,
+           load.packet_rate + kLoadMemory * load_.packet_rate};
+  const bool would_refusals_help = load_.highest_flow_rate > kMinLimit / 2 &&
+                                   load_.total_flow_rate * kMaxPacketsPerFlow >= load_.packet_rate;
+  const bool is_draining = pressure.is_draining && pressure.loss_fraction <= kMaxDrainingLoss;
+  if (limit_ == 0) {
+    if (!pressure.is_lasting || is_draining || !would_refusals_help) {
+      return;
+    }
+    limit_ = return_limit_ = load_.highest_flow_rate;
+    saturated_count_ = kInitialSaturatedCount;
+  }
+  if (!would_refusals_help || pressure.backlog_fraction <= kTargetBacklogFraction) {
+    raise_limit(current_time);
+    return;
+  }
+  last_pressure_time_ = current_time;
+  if (!std::exchange(had_pressure_, true)) {
+    return_limit_ = kReturnFraction * std::min(limit_, load_.highest_flow_rate);
+  }
+  increase_count_ = 0;
+  if (std::exchange(awaits_effect_, false)) {
+    return;
+  }
+  if (is_draining) {
+    saturated_count_ = 0;
+  } else if (pressure.backlog_fraction >= kSaturatedBacklogFraction ||
+             pressure.loss_fraction > kMaxDrainingLoss) {
+    lower_limit(std::max(kDecreaseStep * ++saturated_count_, pressure.loss_fraction / 2));
+  } else {
+    saturated_count_ = 0;
+    lower_limit(kDecreaseStep * pressure.backlog_fraction);
+  }
+}
+
+void FlowRateController::lower_limit(double fraction) {
+  awaits_effect_ = fraction >= kMinSlowDecrease;
+  limit_ = std::max(kMinLimit, std::min(limit_, load_.highest_flow_rate) *
+                                   (1 - std::min(fraction, kMaxDecrease)));
+}
+
+void FlowRateController::raise_limit(MonotonicTime current_time) {
+  saturated_count_ = 0;
+  had_pressure_ = awaits_effect_ = false;
+  if (limit_ > kUnusedLimitFactor * load_.highest_flow_rate &&
+      current_time >= last_pressure_time_ + kReleaseDelay) {
+    limit_ = 0;
+    return;
+  }
+  const int doubling_count = std::min(increase_count_++ / kSamplesPerDoubling, kMaxDoublingCount);
+  limit_ *= 1 + std::max(kInitialIncrease * (1 << doubling_count),
+                         std::min((return_limit_ / limit_ - 1) / 2, kMaxReturnIncrease));
+}
+
+}  // namespace blocknat::congestion

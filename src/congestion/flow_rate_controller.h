@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "congestion/pressure.h"
+
+namespace blocknat::congestion {
+
+/// The traffic through one queue during one sample interval. The rates are per second.
+struct FlowLoad {
+  /// The new flows of the VM that opens the most, and those of all VMs.
+  double highest_flow_rate = 0;
+  double total_flow_rate = 0;
+  double packet_rate = 0;
+};
+
+/// Finds the one limit on each VM's new flows per second at which a queue stays short. The heaviest
+/// VMs reach it first, so the queue's capacity is shared max-min fairly.
+/// journal/decisions/admission-control.md has the reasons for the constants.
+class FlowRateController {
+ public:
+  /// No overload refuses a VM that opens fewer flows per second.
+  static constexpr double kMinLimit = 16;
+  /// With more packets for each new flow, the load is bulk traffic or a flood, which refusals would
+  /// not relieve.
+  static constexpr double kMaxPacketsPerFlow = 64;
+  /// The limit ends after this long without a backlog, once no VM is near it.
+  static constexpr Duration kReleaseDelay = 1s;
+
+  void record_sample(const Pressure& pressure, const FlowLoad& load, MonotonicTime current_time);
+  std::optional<double> get_limit() const {
+    return limit_ != 0 ? std::optional(limit_) : std::nullopt;
+  }
+
+ private:
+  void lower_limit(double fraction);
+  void raise_limit(MonotonicTime current_time);
+
+  /// 0 for none.
+  double limit_ = 0;
+  double return_limit_ = 0;
+  /// A decaying maximum and two decaying sums.
+  FlowLoad load_;
+  /// The consecutive samples with a permanent backlog, and those that have raised the limit.
+  int saturated_count_ = 0;
+  int increase_count_ = 0;
+  bool had_pressure_ = false;
+  bool awaits_effect_ = false;
+  MonotonicTime last_pressure_time_;
+};
+
+}  // namespace blocknat::congestion

@@ -1,0 +1,42 @@
+#include "congestion/queue_monitor.h"
+
+#include <utility>
+
+namespace blocknat::congestion {
+namespace {
+
+/// A queue drains if one sample interval shortens it to this fraction.
+constexpr double kDrainingSizeRatio = 0.95;
+
+}  // namespace
+
+void QueueMonitor::advance_episode(const Read& read) {
+  const Read previous = std::exchange(last_read_, read);
+  const bool continues_episode =
+      is_in_episode_ && (previous.has_backlog || read.start_time < memory_end_time_);
+  if (read.end_time - read.start_time >= kSlowReadDuration) {
+    memory_end_time_ = std::max(memory_end_time_, read.end_time + kSlowReadDuration);
+  }
+  is_in_episode_ = read.has_backlog || read.end_time < memory_end_time_;
+  const MonotonicTime start_time = continues_episode ? previous.end_time : read.start_time;
+  episode_duration_ = is_in_episode_ ? (continues_episode ? episode_duration_ : 0s) +
+                                           std::min(read.end_time - start_time, kMaxReadInterval)
+                                     : 0s;
+  const bool has_waited = continues_episode && previous.has_backlog;
+  if (has_waited || read.has_backlog || read.end_time - read.start_time >= kSlowReadDuration) {
+    const MonotonicTime wait_start_time = has_waited ? previous.end_time : read.start_time;
+    sample_backlog_duration_ += read.end_time - std::max(wait_start_time, sample_start_time_);
+  }
+}
+
+Pressure QueueMonitor::take_sample(MonotonicTime current_time) {
+  const Duration interval = current_time - std::exchange(sample_start_time_, current_time);
+  const Duration backlog_duration = std::exchange(sample_backlog_duration_, {});
+  const auto start_size = static_cast<double>(std::exchange(sample_start_size_, queue_size_));
+  return {
+      .backlog_fraction = interval > 0s ? to_seconds(backlog_duration) / to_seconds(interval) : 0,
+      .is_draining = static_cast<double>(queue_size_) < kDrainingSizeRatio * start_size,
+      .is_lasting = episode_duration_ >= grace_period_};
+}
+
+}  // namespace blocknat::congestion

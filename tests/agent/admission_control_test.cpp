@@ -1,0 +1,93 @@
+#include "agent/overload/admission_control.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/agent/agent_harness.h"
+
+namespace blocknat::agent {
+namespace {
+
+class AdmissionControlTest : public testing::Test {
+ public:
+  AdmissionControlTest() {
+    harness.start_with_lease();
+    for (std::uint64_t lease_id = 2; lease_id <= 64; ++lease_id) {
+      harness.add_lease(lease_id);
+    }
+    harness.commit();
+  }
+
+  /// Offers 1,000 new flows a second, and returns how many the agent has admitted.
+  std::size_t offer_flows(Duration duration, bool has_backlog = false) {
+    std::size_t admitted_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
+      admitted_count += harness.send_request(next_port++) ? 1 : 0;
+      harness.core->get_admission().record_shared_read(
+          {harness.current_time, harness.current_time, has_backlog}, [] { return 0U; });
+      harness.advance_time(1ms);
+    }
+    return admitted_count;
+  }
+
+  void send_limit(Endpoint border, std::uint32_t limit, bool is_congested = true) {
+    harness.deliver_frames([&](Bundler& bundler) {
+      tunnel::append_control(bundler, border, tunnel::FlowRateLimit{kHostId, limit, is_congested});
+    });
+  }
+
+  void congest_borders() {
+    for (auto& [border, reply] : harness.border_replies) {
+      reply.is_congested = true;
+    }
+    offer_flows(200ms);
+    for (auto& [border, reply] : harness.border_replies) {
+      reply.is_congested = false;
+    }
+  }
+
+  AgentHarness harness;
+  std::uint16_t next_port = 5000;
+};
+
+TEST_F(AdmissionControlTest, LastingBacklogRefusesNewFlowsAndKeepsExistingOnes) {
+  const auto first_request = harness.send_request(4000);
+  EXPECT_EQ(offer_flows(190ms, /*has_backlog=*/true), 190U);
+  EXPECT_EQ(offer_flows(100ms), 100U);
+
+  const std::size_t admitted_count = offer_flows(1s, /*has_backlog=*/true);
+
+  EXPECT_LT(admitted_count, 500U);
+  EXPECT_EQ(harness.vm_packets.size(), 1000 - admitted_count) << "each refusal must be explicit";
+  EXPECT_TRUE(harness.send_reply(*first_request));
+  harness.core->get_admission().record_shared_read({harness.current_time, harness.current_time},
+                                                   [] { return 0U; });
+  harness.advance_time(2s);
+  EXPECT_EQ(offer_flows(100ms), 100U);
+}
+
+TEST_F(AdmissionControlTest, AppliesABordersLimitUntilThatBorderEndsIt) {
+  congest_borders();
+  const Endpoint border = harness.tunneled_packets.back().border;
+
+  send_limit(border, 100);
+  EXPECT_NEAR(offer_flows(500ms), 50, 6);
+  send_limit(border, 0, /*is_congested=*/false);
+  EXPECT_EQ(offer_flows(100ms), 100U);
+}
+
+TEST_F(AdmissionControlTest, LimitOfASilentBorderExpires) {
+  congest_borders();
+  send_limit(harness.tunneled_packets.back().border, 1);
+
+  EXPECT_NEAR(offer_flows(1s), congestion::FlowRateController::kMinLimit, 6);
+  offer_flows(congestion::kSampleInterval);
+  EXPECT_EQ(offer_flows(100ms), 100U);
+}
+
+TEST_F(AdmissionControlTest, IgnoresALimitThatItHasNotRequested) {
+  send_limit(get_border_endpoint(1), 100);
+  EXPECT_EQ(offer_flows(500ms), 500U);
+}
+
+}  // namespace
+}  // namespace blocknat::agent

@@ -1,0 +1,1 @@
+blocknat_add_test(congestion DEPENDS blocknat_congestion blocknat_device)
