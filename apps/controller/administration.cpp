@@ -63,7 +63,7 @@ Result<Administration> start_administration(EventLoop& loop, const TlsContext& t
                                     inventory, &daemon.get_clock()});
   services.revocation_gate = std::make_unique<api::RevocationGate>(
       loop, router, daemon.get_core(), credentials, controllers, daemon.get_store().is_founding());
-  api::add_backup_routes(router, daemon.get_core(), daemon.get_store());
+  api::add_backup_routes(loop, router, daemon.get_core(), daemon.get_store());
   return services;
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kReportingPeriod = 30s;
+constexpr std::size_t kMaxHostsPerCheck = 1000;
 
 }  // namespace
 
@@ -36,10 +37,15 @@ void StartupReporter::check_milestones() {
       pending_hosts_.emplace_back(host.uid());
     }
   }
-  std::erase_if(pending_hosts_, [this](HostId host_id) {
+  const auto is_synchronized = [this](HostId host_id) {
     const HostStatus status = core_.get_host_status(host_id);
     return status.has_current_state || !status.applied_revision.is_before(ready_revision_);
-  });
+  };
+  for (std::size_t count = 0; count < kMaxHostsPerCheck && !pending_hosts_.empty() &&
+                              is_synchronized(pending_hosts_.back());
+       ++count) {
+    pending_hosts_.pop_back();
+  }
   report_milestone("ready", true);
   report_milestone("first grant", grant_count > *replayed_grant_count_);
   report_milestone("all hosts in sync", pending_hosts_.empty());

@@ -73,15 +73,6 @@ Result<Duration> read_max_border_lag(api::ApiClient& client) {
   return max_lag;
 }
 
-/// Formats p50, p99, p99.9 and the maximum of `microseconds` in milliseconds.
-std::string format_quantiles(const sim::Histogram& microseconds) {
-  std::string text;
-  for (const double quantile : {0.5, 0.99, 0.999, 1.0}) {
-    text += fmt::format(" {:.1f}", microseconds.get_quantile(quantile) / 1e3);
-  }
-  return text;
-}
-
 /// Returns the total size of the files under `directory` that are called `name`, or of all files.
 double get_file_megabytes(const std::filesystem::path& directory, std::string_view name = {}) {
   double byte_count = 0;

@@ -73,7 +73,7 @@ class LoadGenerator::Shard {
 };
 
 LoadGenerator::LoadGenerator(const Workload& workload, const launcher::ClusterOptions& cluster)
-    : held_blocks_((workload.gateway_count * kMaxAddressesPerGateway << 16) / kBlockSize) {
+    : held_blocks_((workload.get_max_address_count() << 16) / kBlockSize) {
   for (std::size_t index = 0; index < workload.thread_count; ++index) {
     shards_.push_back(std::make_unique<Shard>(workload));
   }
@@ -107,6 +107,7 @@ LoadCounters LoadGenerator::take_counters() {
       total.release_count += counters.release_count;
       sim::merge_statistics(total.grant_latency, counters.grant_latency);
       sim::merge_statistics(total.quiet_grant_latency, counters.quiet_grant_latency);
+      sim::merge_statistics(total.floor_grant_latency, counters.floor_grant_latency);
       sim::merge_statistics(total.heartbeat_latency, counters.heartbeat_latency);
       sim::merge_statistics(total.resync_latency, counters.resync_latency);
       total.resync_count += counters.resync_count;

@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "api/client/api_client.h"
+#include "bench/control_plane/api_experiment.h"
 #include "bench/control_plane/experiment.h"
 #include "io/clock.h"
 #include "io/daemon/daemon.h"
@@ -19,6 +20,8 @@ struct Options {
   int interval_seconds = 10;
   bool measures_restarts = true;
   bool measures_overload = true;
+  bool measures_commands = false;
+  double replacements_per_second = 0;
   std::filesystem::path directory;
 };
 
@@ -72,7 +75,12 @@ Status run_benchmark(const Options& options) {
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/false));
     BLOCKNAT_RETURN_IF_ERROR(experiment.measure_restart(/*is_full_resync=*/true));
   }
-  return {};
+  ApiExperiment api_experiment(workload, cluster_options, *cluster, load);
+  if (options.replacements_per_second != 0) {
+    BLOCKNAT_RETURN_IF_ERROR(api_experiment.measure_vm_replacements(options.replacements_per_second,
+                                                                    options.duration_seconds * 1s));
+  }
+  return options.measures_commands ? api_experiment.measure_commands() : Status();
 }
 
 void add_options(CLI::App& app, Options& options) {
@@ -89,6 +97,9 @@ void add_options(CLI::App& app, Options& options) {
   add_number("--blocks-per-request", workload.blocks_per_request);
   add_number("--quiet-rate", workload.quiet_requests_per_second,
              "Urgent requests per second of tenants outside the churn");
+  add_number("--replacement-rate", options.replacements_per_second,
+             "Also replace this many VMs per second in a gateway of 10,000");
+  app.add_flag("--commands", options.measures_commands, "Also time the CLI's commands");
   add_number("--threads", workload.thread_count, "Load generator threads");
   add_number("--duration", options.duration_seconds, "Seconds");
   add_number("--interval", options.interval_seconds, "Seconds per output line");

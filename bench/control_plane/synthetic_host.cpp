@@ -2,6 +2,8 @@
 
 #include "io/clock.h"
 #include "io/entropy.h"
+#include "protocol/diagnostics.pb.h"
+#include "state/features.h"
 
 namespace blocknat::bench {
 namespace {
@@ -10,8 +12,17 @@ constexpr Duration kRetransmitInterval = 100ms;
 /// Each report repeats the outstanding releases, so larger reports are sent less often.
 constexpr Duration kPacingPerRelease = 250us;
 constexpr Duration kHeartbeatInterval = 1s;
+constexpr Duration kStatisticsInterval = 5s;
 
 }  // namespace
+
+std::string format_quantiles(const sim::Histogram& microseconds) {
+  std::string text;
+  for (const double quantile : {0.5, 0.99, 0.999, 1.0}) {
+    text += fmt::format(" {:.1f}", microseconds.get_quantile(quantile) / 1e3);
+  }
+  return text;
+}
 
 SyntheticHost::SyntheticHost(EventLoop& loop, const TlsContext& tls,
                              SessionClient::Options session_options, const Workload& workload,
@@ -34,7 +45,7 @@ SyntheticHost::SyntheticHost(EventLoop& loop, const TlsContext& tls,
 void SyntheticHost::replace_leases(bool is_quiet, Random& random, MonotonicTime scheduled_time) {
   std::vector<VmLeases*> candidates;
   for (auto& [vm_id, vm] : vms_) {
-    if (workload_.is_quiet_gateway(vm.gateway_id) == is_quiet) {
+    if (workload_.is_quiet_gateway(vm.gateway_id) == is_quiet && !vm.is_late) {
       candidates.push_back(&vm);
     }
   }
@@ -44,18 +55,21 @@ void SyntheticHost::replace_leases(bool is_quiet, Random& random, MonotonicTime 
   VmLeases& vm = *candidates[random.draw_below(candidates.size())];
   const std::size_t block_count = is_quiet ? 1 : workload_.blocks_per_request;
   for (std::size_t count = 0; count < block_count && !vm.leases.empty(); ++count) {
-    const proto::Lease& lease = vm.leases.front();
-    proto::ReleasedLease& released = released_leases_[lease.lease_id()];
-    released.set_lease_id(lease.lease_id());
-    released.set_address(lease.address());
-    released.set_first_port(lease.first_port());
-    get_held_flag(lease) = false;
+    release_lease(vm.leases.front());
     vm.leases.pop_front();
     vm.request_times.push_back(scheduled_time);
   }
   if (synchronization_time_ != kNoDeadline) {
     report_timer_.set_deadline(earliest_report_time_);
   }
+}
+
+void SyntheticHost::release_lease(const proto::Lease& lease) {
+  proto::ReleasedLease& released = released_leases_[lease.lease_id()];
+  released.set_lease_id(lease.lease_id());
+  released.set_address(lease.address());
+  released.set_first_port(lease.first_port());
+  get_held_flag(lease) = false;
 }
 
 void SyntheticHost::discard_view() {
@@ -82,6 +96,7 @@ void SyntheticHost::send_report() {
     return;
   }
   proto::AgentReport report;
+  *report.mutable_node_version() = make_node_version();
   report.set_process_nonce(process_nonce_);
   report.set_report_sequence(++report_sequence_);
   report.set_incarnation(incarnation_);
@@ -89,6 +104,10 @@ void SyntheticHost::send_report() {
     report.set_expected_incarnation(view_.get_incarnation());
   }
   view_.fill_report(report);
+  if (get_monotonic_time() >= statistics_time_) {
+    statistics_time_ = get_monotonic_time() + kStatisticsInterval;
+    report.set_statistics(encode_statistics());
+  }
   for (const auto& [vm_id, vm] : vms_) {
     if (vm.leases.size() < vm.target_count) {
       proto::BlockDemand& demand = *report.add_demands();
@@ -135,6 +154,8 @@ void SyntheticHost::handle_update(std::string_view bytes) {
   if (incarnation_ == 0) {
     incarnation_ = view_.get_incarnation();
     assign_targets();
+  } else if (update.has_config() && !is_first_update) {
+    follow_config(current_time);
   }
   if (is_first_update) {
     send_report();
@@ -165,11 +186,52 @@ void SyntheticHost::assign_targets() {
   }
 }
 
+void SyntheticHost::follow_config(MonotonicTime current_time) {
+  std::map<std::uint64_t, VmLeases> previous_vms = std::exchange(vms_, {});
+  for (const proto::Vm& vm : view_.get_config().vms()) {
+    if (auto previous = previous_vms.extract(vm.attachment_id())) {
+      vms_.insert(std::move(previous));
+    } else {
+      vms_[vm.attachment_id()] = {.gateway_id = vm.gateway_uid(),
+                                  .target_count = 1,
+                                  .is_late = true,
+                                  .request_times = {current_time}};
+    }
+  }
+  for (const auto& [vm_id, vm] : previous_vms) {
+    for (const proto::Lease& lease : vm.leases) {
+      release_lease(lease);
+    }
+  }
+  send_report();
+}
+
+std::string SyntheticHost::encode_statistics() const {
+  proto::HostUsage usage;
+  usage.set_is_complete(true);
+  for (const auto& [vm_id, leases] : vms_) {
+    proto::VmUsage& vm = *usage.add_vms();
+    vm.set_vm_id(vm_id);
+    vm.set_live_flows(400);
+    vm.set_held_tuples(1500);
+    vm.set_created_flows(report_sequence_ * 25);
+    vm.set_outbound_packets(report_sequence_ * 250);
+    vm.set_inbound_packets(report_sequence_ * 500);
+    vm.set_outbound_bytes(report_sequence_ * 25'000);
+    vm.set_inbound_bytes(report_sequence_ * 500'000);
+  }
+  return usage.SerializeAsString();
+}
+
 void SyntheticHost::accept_lease(const proto::Lease& lease, MonotonicTime current_time) {
   if (lease.lease_id() <= last_lease_id_) {
     return;
   }
   last_lease_id_ = lease.lease_id();
+  if (!vms_.contains(lease.vm_ids(0))) {
+    release_lease(lease);
+    return;
+  }
   VmLeases& vm = vms_.at(lease.vm_ids(0));
   vm.leases.push_back(lease);
   ++counters_.grant_count;
@@ -177,8 +239,9 @@ void SyntheticHost::accept_lease(const proto::Lease& lease, MonotonicTime curren
                  lease.lease_id());
   counters_.first_grant_time = std::min(counters_.first_grant_time, current_time);
   if (!vm.request_times.empty()) {
-    (workload_.is_quiet_gateway(lease.gateway_id()) ? counters_.quiet_grant_latency
-                                                    : counters_.grant_latency)
+    (vm.is_late                                       ? counters_.floor_grant_latency
+     : workload_.is_quiet_gateway(lease.gateway_id()) ? counters_.quiet_grant_latency
+                                                      : counters_.grant_latency)
         .record_value(to_microseconds(current_time - vm.request_times.front()));
     vm.request_times.pop_front();
   }

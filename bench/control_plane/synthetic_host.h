@@ -24,6 +24,8 @@ struct LoadCounters {
   /// From the request to the arrival of the usable lease, in microseconds.
   sim::Histogram grant_latency;
   sim::Histogram quiet_grant_latency;
+  /// From the arrival of a new VM's declaration to that of its first lease.
+  sim::Histogram floor_grant_latency;
   /// From a report without a request to the next update.
   sim::Histogram heartbeat_latency;
   /// From force_resync to the arrival of the full state.
@@ -31,6 +33,9 @@ struct LoadCounters {
   std::uint64_t resync_count = 0;
   MonotonicTime first_grant_time = kNoDeadline;
 };
+
+/// Formats p50, p99, p99.9 and the maximum of `microseconds` in milliseconds.
+std::string format_quantiles(const sim::Histogram& microseconds);
 
 /// One host's control session, without a data path: it holds its share of the leases and replaces
 /// some of them on demand.
@@ -41,6 +46,8 @@ class SyntheticHost {
 
   /// Releases `blocks_per_request` leases of one VM and requests as many.
   void replace_leases(bool is_quiet, Random& random, MonotonicTime scheduled_time);
+  /// From now on, reports traffic for each VM every 5 s.
+  void start_statistics() { statistics_time_ = {}; }
   /// Makes the next session transfer the full state.
   void discard_view();
   /// Replaces a synchronized session with one that transfers the full state.
@@ -54,6 +61,8 @@ class SyntheticHost {
   struct VmLeases {
     std::uint32_t gateway_id = 0;
     std::size_t target_count = 0;
+    /// It was declared after the start, and keeps its one block.
+    bool is_late = false;
     std::deque<proto::Lease> leases;
     std::deque<MonotonicTime> request_times;
   };
@@ -62,6 +71,10 @@ class SyntheticHost {
   void handle_update(std::string_view bytes);
   void record_answer(MonotonicTime current_time);
   void assign_targets();
+  /// Requests a block for each new VM, and releases those of the deleted ones.
+  void follow_config(MonotonicTime current_time);
+  std::string encode_statistics() const;
+  void release_lease(const proto::Lease& lease);
   void accept_lease(const proto::Lease& lease, MonotonicTime current_time);
   std::atomic<bool>& get_held_flag(const proto::Lease& lease);
 
@@ -77,6 +90,7 @@ class SyntheticHost {
   std::map<std::uint64_t, proto::ReleasedLease> released_leases_;
   MonotonicTime synchronization_time_ = kNoDeadline;
   MonotonicTime earliest_report_time_;
+  MonotonicTime statistics_time_ = kNoDeadline;
   std::optional<MonotonicTime> heartbeat_time_;
   std::optional<MonotonicTime> resync_start_time_;
   Timer report_timer_;

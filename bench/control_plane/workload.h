@@ -27,6 +27,8 @@ struct Workload {
   double quiet_requests_per_second = 0;
   std::size_t thread_count = 8;
 
+  /// The public addresses from kFirstPublicAddress that the hosts track.
+  std::size_t get_max_address_count() const { return gateway_count * kMaxAddressesPerGateway + 32; }
   bool is_quiet_gateway(std::uint32_t gateway_id) const {
     return quiet_requests_per_second != 0 && gateway_id % 4 == 0;
   }

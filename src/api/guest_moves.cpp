@@ -2,14 +2,26 @@
 
 namespace blocknat::api {
 
-std::optional<GuestMoves::Move> GuestMoves::record_vm(const proto::Vm& vm,
+GuestMoves::Placement GuestMoves::get_placement(const proto::Vm& vm) {
+  return {{HostId(vm.host_uid()), VmId(vm.attachment_id())},
+          {vm.gateway_uid(), vm.address(), vm.guest_id()}};
+}
+
+void GuestMoves::add_earlier_vm(const proto::Vm& vm) {
+  if (!vm.guest_id().empty()) {
+    const Placement placement = get_placement(vm);
+    declared_guests_.try_emplace(placement.guest, placement.attachment);
+  }
+}
+
+std::optional<GuestMoves::Move> GuestMoves::record_vm(const proto::Vm* previous_vm,
+                                                      const proto::Vm& vm,
                                                       MonotonicTime current_time) {
   expire_deletions(current_time);
-  const Placement placement{{HostId(vm.host_uid()), VmId(vm.attachment_id())},
-                            {vm.gateway_uid(), vm.address(), vm.guest_id()}};
+  const Placement placement = get_placement(vm);
   std::optional<Move> move;
-  if (const auto [entry, is_new] = placements_.try_emplace(vm.uid(), placement); !is_new) {
-    const Placement previous = std::exchange(entry->second, placement);
+  if (previous_vm != nullptr) {
+    const Placement previous = get_placement(*previous_vm);
     erase_guest(previous, declared_guests_);
     if (previous.attachment.host_id != placement.attachment.host_id &&
         previous.guest.address == vm.address() &&
@@ -25,13 +37,12 @@ std::optional<GuestMoves::Move> GuestMoves::record_vm(const proto::Vm& vm,
   return move;
 }
 
-std::optional<GuestMoves::Move> GuestMoves::record_deletion(std::uint64_t uid,
+std::optional<GuestMoves::Move> GuestMoves::record_deletion(const proto::Vm& vm,
                                                             MonotonicTime current_time) {
-  const auto entry = placements_.extract(uid);
-  if (!entry || entry.mapped().guest.guest_id.empty()) {
+  if (vm.guest_id().empty()) {
     return std::nullopt;
   }
-  const Placement& placement = entry.mapped();
+  const Placement placement = get_placement(vm);
   erase_guest(placement, declared_guests_);
   if (const auto successor = declared_guests_.find(placement.guest);
       successor != declared_guests_.end()) {

@@ -4,7 +4,6 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <unordered_map>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -34,8 +33,13 @@ class GuestMoves {
   static constexpr Duration kMaxGap = 10min;
   static constexpr std::size_t kMaxDeletionCount = 65536;
 
-  std::optional<Move> record_vm(const proto::Vm& vm, MonotonicTime current_time);
-  std::optional<Move> record_deletion(std::uint64_t uid, MonotonicTime current_time);
+  /// `previous_vm` is null for a new VM.
+  std::optional<Move> record_vm(const proto::Vm* previous_vm, const proto::Vm& vm,
+                                MonotonicTime current_time);
+  std::optional<Move> record_deletion(const proto::Vm& vm, MonotonicTime current_time);
+  /// Adds a VM that was declared before the first recorded change. Only a deletion in its gateway
+  /// needs it.
+  void add_earlier_vm(const proto::Vm& vm);
 
  private:
   struct Guest {
@@ -54,11 +58,10 @@ class GuestMoves {
     MonotonicTime expiry_time;
   };
 
+  static Placement get_placement(const proto::Vm& vm);
   static void erase_guest(const Placement& placement, std::map<Guest, Attachment>& guests);
   void expire_deletions(MonotonicTime current_time);
 
-  /// By the VM's UID.
-  std::unordered_map<std::uint64_t, Placement> placements_;
   /// The last declared attachment, and the last deleted one, of each guest with an ID.
   std::map<Guest, Attachment> declared_guests_;
   std::map<Guest, Attachment> deleted_guests_;

@@ -17,32 +17,29 @@ constexpr std::size_t kMaxRunningCount = 64;
 
 ResetRelay::ResetRelay(EventLoop& loop, controller::ControlPlane& control_plane)
     : control_plane_(control_plane), timer_(loop, [this] { start_attempts(); }) {
-  handle_state_reloaded(control_plane.get_state());
   control_plane.add_state_observer(*this);
 }
 
-void ResetRelay::handle_state_reloaded(const ClusterState& state) {
+void ResetRelay::handle_state_reloaded(const ClusterState& /*state*/) {
   moves_ = {};
+  indexed_gateway_uids_.clear();
   transfers_.clear();  // After a restore, an attachment ID may name another VM.
-  const MonotonicTime current_time = get_monotonic_time();
-  for (const proto::Vm& vm : state.get_resources().get_vms()) {
-    moves_.record_vm(vm, current_time);
-  }
 }
 
-void ResetRelay::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& /*changes*/,
-                                       const ClusterState& /*state*/) {
-  for (const proto::LogRecord& record : entry.entry.records()) {
-    for (const proto::ResourceChange& change : record.resource_changes().changes()) {
-      std::optional<GuestMoves::Move> move;
-      if (change.has_vm()) {
-        move = moves_.record_vm(change.vm(), get_monotonic_time());
-      } else if (change.has_deletion() && change.deletion().kind() == proto::RESOURCE_KIND_VM) {
-        move = moves_.record_deletion(change.deletion().uid(), get_monotonic_time());
+void ResetRelay::handle_entry_revealed(const DecodedEntry& /*entry*/, const StateChanges& changes,
+                                       const ClusterState& state) {
+  const ResourceSet& resources = state.get_resources();
+  for (const auto& [previous, current] : changes.vms) {
+    if (!current && !previous->guest_id().empty() &&
+        indexed_gateway_uids_.insert(previous->gateway_uid()).second) {
+      for (const proto::Vm* vm :
+           resources.list_vms(resources.get_gateway_vm_uids(previous->gateway_uid()))) {
+        moves_.add_earlier_vm(*vm);
       }
-      if (move) {
-        schedule_attempt({*move});
-      }
+    }
+    if (const auto move = current ? moves_.record_vm(previous.get(), *current, get_monotonic_time())
+                                  : moves_.record_deletion(*previous, get_monotonic_time())) {
+      schedule_attempt({*move});
     }
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "api/guest_moves.h"
 #include "controller/interface/control_plane.h"
@@ -39,6 +40,8 @@ class ResetRelay final : public controller::StateObserver {
 
   controller::ControlPlane& control_plane_;
   GuestMoves moves_;
+  /// The gateways whose earlier VMs `moves_` has.
+  std::set<std::uint32_t> indexed_gateway_uids_;
   /// By the time of the next attempt.
   std::multimap<MonotonicTime, Transfer> transfers_;
   std::size_t running_count_ = 0;

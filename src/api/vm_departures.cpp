@@ -34,32 +34,22 @@ VmDepartures::VmDepartures(controller::ControlPlane& control_plane)
   control_plane.add_state_observer(*this);
 }
 
-void VmDepartures::handle_state_reloaded(const ClusterState& state) {
-  checkpoint_revision_ = state.get_revision();
+void VmDepartures::compare_states(const ClusterState& previous, const ClusterState& state) {
   const auto& vms = state.get_resources().get_vms();
-  std::vector<std::string> deleted_names;
-  for (const auto& [name, placement] : placements_) {
-    if (vms.find_by_name(name) == nullptr) {
-      deleted_names.push_back(name);
-    }
-  }
-  for (const std::string& name : deleted_names) {
-    update_placement(name, nullptr, checkpoint_revision_);
-  }
-  for (const proto::Vm& vm : vms) {
-    update_placement(vm.name(), &vm, checkpoint_revision_);
+  for (const proto::Vm& vm : previous.get_resources().get_vms()) {
+    record_change(vm, vms.find_by_name(vm.name()), state.get_revision());
   }
 }
 
-void VmDepartures::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& /*changes*/,
+void VmDepartures::handle_state_reloaded(const ClusterState& state) {
+  checkpoint_revision_ = state.get_revision();
+}
+
+void VmDepartures::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                                          const ClusterState& /*state*/) {
-  for (const proto::LogRecord& record : entry.entry.records()) {
-    for (const proto::ResourceChange& change : record.resource_changes().changes()) {
-      if (change.has_vm()) {
-        update_placement(change.vm().name(), &change.vm(), entry.revision);
-      } else if (change.has_deletion() && change.deletion().kind() == proto::RESOURCE_KIND_VM) {
-        update_placement(change.deletion().name(), nullptr, entry.revision);
-      }
+  for (const auto& [previous, current] : changes.vms) {
+    if (previous) {
+      record_change(*previous, current.get(), entry.revision);
     }
   }
   if (departures_.size() > cleanup_threshold_) {
@@ -67,20 +57,13 @@ void VmDepartures::handle_entry_revealed(const DecodedEntry& entry, const StateC
   }
 }
 
-void VmDepartures::update_placement(const std::string& name, const proto::Vm* vm,
-                                    const Revision& revision) {
-  const auto previous = placements_.find(name);
-  if (previous != placements_.end() &&
-      (vm == nullptr || previous->second.host_id != HostId(vm->host_uid()))) {
-    departures_.emplace(name, Departure{.host_id = previous->second.host_id,
-                                        .host_name = previous->second.host_name,
-                                        .revision = revision,
-                                        .is_move = vm != nullptr});
-  }
-  if (vm != nullptr) {
-    placements_[name] = {HostId(vm->host_uid()), vm->host()};
-  } else {
-    placements_.erase(name);
+void VmDepartures::record_change(const proto::Vm& previous, const proto::Vm* vm,
+                                 const Revision& revision) {
+  if (vm == nullptr || vm->host_uid() != previous.host_uid()) {
+    departures_.emplace(previous.name(), Departure{.host_id = HostId(previous.host_uid()),
+                                                   .host_name = previous.host(),
+                                                   .revision = revision,
+                                                   .is_move = vm != nullptr});
   }
 }
 

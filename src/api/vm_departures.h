@@ -2,7 +2,6 @@
 
 #include <map>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "controller/interface/control_plane.h"
@@ -31,23 +30,17 @@ class VmDepartures final : public controller::StateObserver {
   /// Departures up to this revision may be missing, because the state came from a checkpoint.
   const Revision& get_checkpoint_revision() const { return checkpoint_revision_; }
 
+  void compare_states(const ClusterState& previous, const ClusterState& state) override;
   void handle_state_reloaded(const ClusterState& state) override;
   void handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                              const ClusterState& state) override;
 
  private:
-  struct Placement {
-    HostId host_id;
-    std::string host_name;
-  };
-
-  /// `vm` is nullptr if the VM called `name` is absent at `revision`.
-  void update_placement(const std::string& name, const proto::Vm* vm, const Revision& revision);
+  /// `vm` is nullptr if the VM is absent at `revision`.
+  void record_change(const proto::Vm& previous, const proto::Vm* vm, const Revision& revision);
   void erase_completed_departures();
 
   controller::ControlPlane& control_plane_;
-  /// By VM name.
-  std::unordered_map<std::string, Placement> placements_;
   DepartureMap departures_;
   Revision checkpoint_revision_;
   /// The size of `departures_` above which the next cleanup runs.

@@ -80,6 +80,9 @@ class ControllerCore : public ControlPlane {
   std::vector<BorderStatus> get_border_statuses() const override;
   bool is_border_silence_confirmed(const std::string& name) const override;
   PoolStatus get_pool_status(GatewayId gateway_id) override;
+  VmDistribution get_vm_distribution(GatewayId gateway_id) override {
+    return agent_publisher_.get_views().get_pool(gateway_id).get_distribution();
+  }
   void submit_apply(proto::ApplyRequest request, CommandCallback callback,
                     AbandonmentCheck is_abandoned) override;
   void confirm_borders_down(std::vector<std::string> borders, CommandCallback callback,

@@ -64,7 +64,10 @@ HostStatus ControllerCore::get_host_status(HostId host_id) {
                     .statistics = record.statistics,
                     .release = record.config_digest != 0 ? get_release(record.node_version) : ""};
   status.is_connected = record.is_connected(current_time_);
-  if (const auto* host = get_state().get_resources().get_hosts().find_by_uid(host_id.get_value())) {
+  // Before the first heartbeat no digest can match, and computing them would build the host's
+  // pools.
+  if (const auto* host = get_state().get_resources().get_hosts().find_by_uid(host_id.get_value());
+      host != nullptr && record.config_digest != 0) {
     HostViewBuilder& views = agent_publisher_.get_views();
     status.has_current_config = record.config_digest == views.get_config_digest(*host);
     status.has_current_state =

@@ -63,6 +63,8 @@ class BlockArray {
   auto end() const {
     return boost::make_transform_iterator(storage_->entries.end(), get_resolver());
   }
+  /// Returns every block that is not free, and some free ones.
+  std::span<const Block> get_unordered_blocks() const { return storage_->slots; }
 
   bool is_free(std::size_t index) const { return storage_->entries[index] >= kFreeFlag; }
   /// Returns a value that is larger for a free block that was freed later, and 0 for one that was

@@ -25,13 +25,6 @@ Duration get_quarantine(const proto::Gateway& gateway) {
          std::chrono::milliseconds(gateway.reuse_delay_ms());
 }
 
-void record_vm_change(const proto::Vm* vm, StateChanges& changes) {
-  if (vm != nullptr) {
-    changes.hosts.emplace_back(vm->host_uid());
-    changes.vm_gateways.emplace_back(vm->gateway_uid());
-  }
-}
-
 }  // namespace
 
 Status ClusterState::apply_entry(const DecodedEntry& entry, StateChanges* changes) {
@@ -168,15 +161,13 @@ void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change
   }
   const std::size_t previous_gateway_count = changes.gateways.size();
   for (const proto::ResourceChange& change : change_set.changes()) {
-    if (scope_ == StateScope::Border && is_vm_change(change)) {
+    if (is_vm_change(change)) {
+      apply_vm_change(change, changes);
       continue;
     }
     changes.settings_changed |= change.has_settings();
     changes.borders_changed |= change.has_border();
-    if (change.has_vm()) {
-      record_vm_change(resources_.get_vms().find_by_name(change.vm().name()), changes);
-      record_vm_change(&change.vm(), changes);
-    } else if (change.has_host()) {
+    if (change.has_host()) {
       const HostId host_id = changes.hosts.emplace_back(change.host().uid());
       for (const proto::Move* move : moves_.list_host_moves(host_id)) {
         changes.hosts.push_back(get_peer_id(*move, host_id));
@@ -197,10 +188,26 @@ void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change
   }
 }
 
+void ClusterState::apply_vm_change(const proto::ResourceChange& change, StateChanges& changes) {
+  if (scope_ == StateScope::Border) {
+    return;
+  }
+  const std::string& name = change.has_vm() ? change.vm().name() : change.deletion().name();
+  VmChange vm_change{.previous = resources_.get_vms().share_by_name(name)};
+  resources_.apply_change(change);
+  vm_change.current = resources_.get_vms().share_by_name(name);
+  for (const proto::Vm* vm : {vm_change.previous.get(), vm_change.current.get()}) {
+    if (vm != nullptr) {
+      changes.hosts.emplace_back(vm->host_uid());
+    }
+  }
+  if (vm_change.previous || vm_change.current) {
+    changes.vms.push_back(std::move(vm_change));
+  }
+}
+
 void ClusterState::apply_deletion(const proto::ResourceReference& deletion, StateChanges& changes) {
-  if (deletion.kind() == proto::RESOURCE_KIND_VM) {
-    record_vm_change(resources_.get_vms().find_by_name(deletion.name()), changes);
-  } else if (deletion.kind() == proto::RESOURCE_KIND_BORDER) {
+  if (deletion.kind() == proto::RESOURCE_KIND_BORDER) {
     changes.borders_changed = true;
   } else if (deletion.kind() == proto::RESOURCE_KIND_GATEWAY) {
     if (const auto* gateway = resources_.get_gateways().find_by_name(deletion.name())) {

@@ -45,6 +45,12 @@ struct BlockChange {
   LeaseOwners owners;
 };
 
+/// `previous` is null for a creation, and `current` for a deletion.
+struct VmChange {
+  std::shared_ptr<const proto::Vm> previous;
+  std::shared_ptr<const proto::Vm> current;
+};
+
 /// Accumulates what log records changed, for consumers that keep derived tables.
 struct StateChanges {
   /// The state was replaced, or every block was revoked: the other fields are incomplete.
@@ -59,8 +65,8 @@ struct StateChanges {
   std::vector<HostId> long_hold_hosts;
   /// Gateways whose declaration or assigned addresses changed.
   std::vector<GatewayId> gateways;
-  /// Gateways whose VMs changed.
-  std::vector<GatewayId> vm_gateways;
+  /// In log order. Empty on a border.
+  std::vector<VmChange> vms;
   bool host_declarations_changed = false;
   /// The declared borders or the membership changed.
   bool borders_changed = false;
@@ -137,6 +143,7 @@ class ClusterState {
 
  private:
   void apply_resource_changes(const proto::ResourceChangeSet& change_set, StateChanges& changes);
+  void apply_vm_change(const proto::ResourceChange& change, StateChanges& changes);
   void apply_deletion(const proto::ResourceReference& deletion, StateChanges& changes);
   Status apply_registration(const proto::Registration& registration, StateChanges& changes);
   Status apply_assignment(const proto::AddressAssignment& assignment, StateChanges& changes);

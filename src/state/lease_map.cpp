@@ -308,6 +308,7 @@ Status LeaseMap::occupy_block(BlockKey key, const LeaseTerms& terms, BlockState 
   blocks.probation_count -= needs_probation(key, blocks.block_size) ? 1 : 0;
   add_to_totals(*position);
   if (terms.host_id.is_valid()) {
+    ownerless_count_ += terms.owners.empty() ? 1 : 0;
     append_sparingly(host_blocks_[terms.host_id].get_mutable(),
                      {.lease_id = terms.lease_id,
                       .vm_id = terms.owners.size() == 1 ? terms.owners.front() : VmId(),
@@ -332,6 +333,7 @@ void LeaseMap::update_host_index(const Block& block, BlockState state) {
     entry->state = state;
     return;
   }
+  ownerless_count_ -= get_owners(*entry).empty() ? 1 : 0;
   slice_owners_.erase_key(block.lease_id);
   if (blocks.size() > 1) {
     blocks.erase(entry);

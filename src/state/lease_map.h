@@ -159,6 +159,8 @@ class LeaseMap {
   std::size_t get_revoked_count() const { return revoked_count_; }
   /// Returns the number of blocks that are still revoked by a RevokeAll.
   std::size_t get_unowned_count() const { return unowned_count_; }
+  /// Returns the number of leased and revoked blocks that have a holder and no owner.
+  std::size_t get_ownerless_count() const { return ownerless_count_; }
   std::size_t get_leased_count() const { return leased_count_; }
   std::size_t get_fencing_count() const { return fencing_count_; }
   std::uint64_t get_digest() const { return digest_; }
@@ -215,6 +217,7 @@ class LeaseMap {
   std::map<Ipv4Address, std::uint32_t> revoked_counts_;
   std::size_t revoked_count_ = 0;
   std::size_t unowned_count_ = 0;
+  std::size_t ownerless_count_ = 0;
   std::size_t leased_count_ = 0;
   std::size_t fencing_count_ = 0;
   std::uint64_t digest_ = 0;

@@ -150,6 +150,7 @@ Status LeaseMap::import_host_index(DecodedHostBlocks& host, std::uint64_t next_l
     return make_error("snapshot repeats host_id={}, or has a lease ID from next_lease_id={} on",
                       host.host_id.get_value(), next_lease_id);
   }
+  ownerless_count_ += host.ownerless_count;
   leased_count_ += host.blocks.size() - host.revoked_keys.size();
   for (const BlockKey key : host.revoked_keys) {
     add_to_totals(*find_position(key));

@@ -54,6 +54,8 @@ bool add_block(HostBlock block, std::span<const std::uint64_t> vm_ids, DecodedHo
     return false;
   } else if (!owners->empty()) {
     output.slice_owners.emplace_back(block.lease_id, *owners);
+  } else {
+    ++output.ownerless_count;
   }
   if (block.state != BlockState::Leased) {
     output.revoked_keys.push_back(block.key);

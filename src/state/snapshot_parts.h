@@ -33,6 +33,7 @@ struct DecodedHostBlocks {
   std::vector<HostBlock> blocks;
   /// Those of `blocks` that are fencing or quarantined.
   std::vector<BlockKey> revoked_keys;
+  std::size_t ownerless_count = 0;
   /// The owners of the leases that have several.
   std::vector<std::pair<LeaseId, LeaseOwners>> slice_owners;
 };

@@ -19,16 +19,16 @@ proto::Vm make_vm(std::uint64_t uid, std::uint32_t host_uid, const std::string& 
 
 std::optional<GuestMoves::Move> update_vm(const proto::Vm& previous, const proto::Vm& next) {
   GuestMoves moves;
-  EXPECT_FALSE(moves.record_vm(previous, kStartTime));
-  return moves.record_vm(next, kStartTime);
+  EXPECT_FALSE(moves.record_vm(nullptr, previous, kStartTime));
+  return moves.record_vm(&previous, next, kStartTime);
 }
 
 std::optional<GuestMoves::Move> replace_vm(const proto::Vm& previous, const proto::Vm& next,
                                            Duration gap = 0s) {
   GuestMoves moves;
-  moves.record_vm(previous, kStartTime);
-  EXPECT_FALSE(moves.record_deletion(previous.uid(), kStartTime));
-  return moves.record_vm(next, kStartTime + gap);
+  moves.record_vm(nullptr, previous, kStartTime);
+  EXPECT_FALSE(moves.record_deletion(previous, kStartTime));
+  return moves.record_vm(nullptr, next, kStartTime + gap);
 }
 
 TEST(GuestMovesTest, NewHostIsAMoveUnlessTheGuestOrItsAddressChanges) {
@@ -55,11 +55,18 @@ TEST(GuestMovesTest, NewVmIsAMoveOnlyWithTheGatewayAndIdOfARecentOne) {
 
 TEST(GuestMovesTest, DestinationMayBeDeclaredBeforeTheSourceIsDeleted) {
   GuestMoves moves;
-  moves.record_vm(make_vm(1, 1, "a"), kStartTime);
+  moves.record_vm(nullptr, make_vm(1, 1, "a"), kStartTime);
 
-  EXPECT_FALSE(moves.record_vm(make_vm(2, 2, "a"), kStartTime));
-  EXPECT_EQ(moves.record_deletion(1, kStartTime), kMove);
-  EXPECT_FALSE(moves.record_deletion(2, kStartTime));
+  EXPECT_FALSE(moves.record_vm(nullptr, make_vm(2, 2, "a"), kStartTime));
+  EXPECT_EQ(moves.record_deletion(make_vm(1, 1, "a"), kStartTime), kMove);
+  EXPECT_FALSE(moves.record_deletion(make_vm(2, 2, "a"), kStartTime));
+}
+
+TEST(GuestMovesTest, DestinationMayBeFromBeforeTheCheckpoint) {
+  GuestMoves moves;
+  moves.add_earlier_vm(make_vm(2, 2, "a"));
+
+  EXPECT_EQ(moves.record_deletion(make_vm(1, 1, "a"), kStartTime), kMove);
 }
 
 }  // namespace

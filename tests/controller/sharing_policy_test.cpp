@@ -140,8 +140,11 @@ TEST(SharingPolicyTest, RandomDemandsBecomeStableAndUseThePool) {
 /// Returns the ports, leases and slice count of the floor in a gateway of 1,008 blocks.
 std::array<std::uint32_t, 3> plan_floor(std::uint32_t min_ports_per_vm, std::uint32_t host_count,
                                         std::uint32_t vms_per_host) {
-  const FloorPlan plan = plan_floors(make_gateway(1, min_ports_per_vm),
-                                     std::vector<std::uint32_t>(host_count, vms_per_host));
+  VmDistribution vms;
+  for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
+    vms.update_host(0, vms_per_host);
+  }
+  const FloorPlan plan = plan_floors(make_gateway(1, min_ports_per_vm), vms);
   return {plan.ports_per_vm, plan.leases_per_vm, plan.slice_count};
 }
 

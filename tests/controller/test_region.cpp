@@ -296,7 +296,8 @@ void TestRegion::start_controller(std::size_t index) {
                                .controller_names = {"controller-0", "controller-1", "controller-2"},
                                .seed = ++last_id_,
                                .has_fence_command = true,
-                               .max_entries_per_checkpoint = 16});
+                               .max_entries_per_checkpoint = max_entries_per_checkpoint,
+                               .task_runner = task_runner});
 }
 
 void TestRegion::kill_controller(std::size_t index) {

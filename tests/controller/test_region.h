@@ -129,6 +129,9 @@ class TestRegion {
   std::set<std::string> disconnected_receivers;
   /// The controllers whose store reads fail, and whose local head stays as it is.
   std::set<std::string> storeless_controllers;
+  /// These two apply to the controllers that start from now on.
+  std::size_t max_entries_per_checkpoint = 16;
+  TaskRunner* task_runner = &TaskRunner::get_inline_runner();
   bool fence_command_succeeds = false;
   std::vector<std::string> fenced_borders;
 

@@ -5,23 +5,48 @@
 #include "api/administration/backup_file.h"
 #include "controller/log/hash_chain.h"
 #include "io/clock.h"
+#include "io/worker_thread.h"
 
 namespace blocknat::api {
 namespace {
 
-void save_backup(const controller::ControlPlane& control_plane, const Request& /*request*/,
+/// Each backup in progress takes memory that grows with the state.
+constexpr std::size_t kMaxPendingBackupCount = 8;
+
+void require_capacity(const WorkerThread& worker) {
+  if (worker.get_pending_count() >= kMaxPendingBackupCount) {
+    throw ApiError(ErrorCode::TooManyRequests, "{} backups are in progress; retry later",
+                   worker.get_pending_count());
+  }
+}
+
+void save_backup(const controller::ControlPlane& control_plane,
+                 const std::shared_ptr<WorkerThread>& worker, const Request& /*request*/,
                  const Responder& respond) {
   if (const controller::ClusterStatus status = control_plane.get_cluster_status();
       !status.is_ready || status.leader.empty()) {
     throw ApiError(ErrorCode::Unavailable, "controller {} has not caught up with a leader",
                    status.name);
   }
-  respond({.content_type = "application/octet-stream",
-           .body = encode_backup(control_plane.get_state(), get_unix_milliseconds())});
+  require_capacity(*worker);
+  worker->submit_job(
+      [state = control_plane.get_state(), unix_ms = get_unix_milliseconds()] {
+        return HttpResponse{.content_type = "application/octet-stream",
+                            .body = encode_backup(state, unix_ms)};
+      },
+      respond);
 }
 
-void verify_backup(const Request& request, const Responder& respond) {
-  respond(make_json_response(describe_backup(require_valid("body", decode_backup(request.body)))));
+void verify_backup(const std::shared_ptr<WorkerThread>& worker, Request& request,
+                   const Responder& respond) {
+  require_capacity(*worker);
+  worker->submit_job(
+      [bytes = std::move(request.body)] {
+        const Result<Backup> backup = decode_backup(bytes);
+        return backup ? make_json_response(describe_backup(*backup))
+                      : make_error_response(ErrorCode::Invalid, "body: " + backup.error().message);
+      },
+      respond);
 }
 
 /// `backup` is null for a forced cold start. Any controller may accept: what it does not know of
@@ -60,11 +85,13 @@ void restore_backup(controller::ControlPlane& control_plane, store::StoreService
 
 }  // namespace
 
-void add_backup_routes(Router& router, controller::ControlPlane& control_plane,
+void add_backup_routes(EventLoop& loop, Router& router, controller::ControlPlane& control_plane,
                        store::StoreService& store) {
+  const auto worker = std::make_shared<WorkerThread>(loop);
   router.add_route("GET", "/v1/backup", Access::Admin,
-                   std::bind_front(save_backup, std::cref(control_plane)));
-  router.add_route("POST", "/v1/backup/verify", Access::Admin, verify_backup);
+                   std::bind_front(save_backup, std::cref(control_plane), worker));
+  router.add_route("POST", "/v1/backup/verify", Access::Admin,
+                   std::bind_front(verify_backup, worker));
   router.add_route("POST", "/v1/restore", Access::Admin,
                    std::bind_front(restore_backup, std::ref(control_plane), std::ref(store)),
                    {"confirm"});

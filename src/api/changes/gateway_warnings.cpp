@@ -1,7 +1,6 @@
 #include "api/changes/gateway_warnings.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <numeric>
 
 #include "api/status/routing_summary.h"
 #include "api/status/service_alerts.h"
@@ -13,15 +12,54 @@ namespace {
 
 namespace json = boost::json;
 
+/// Counting one host again costs about as much as counting this many VMs of a gateway.
+constexpr std::size_t kVmsPerHostCost = 8;
+
 /// A gateway as it is after a change set.
 struct ProjectedGateway {
   const proto::Gateway* declaration = nullptr;
-  std::map<std::uint32_t, std::uint32_t> vm_counts_by_host;
+  /// For each host whose VMs change, the number of the gateway's VMs that are written there.
+  std::map<std::uint32_t, std::uint32_t> written_vm_counts;
+  controller::VmDistribution vms;
 };
+
+void project_vms(controller::ControlPlane& control_plane, std::uint32_t gateway_uid,
+                 const boost::unordered_flat_set<std::uint64_t>& changed_vm_uids,
+                 ProjectedGateway& gateway) {
+  const ResourceSet& resources = control_plane.get_state().get_resources();
+  const VmUidSet& gateway_vm_uids = resources.get_gateway_vm_uids(gateway_uid);
+  // The present VMs and the unchanged ones, for each host that is counted again.
+  std::map<std::uint32_t, std::pair<std::uint32_t, std::uint32_t>> vm_counts;
+  const auto count_vm = [&](std::uint32_t host_uid, std::uint64_t vm_uid) {
+    auto& [present_count, unchanged_count] = vm_counts[host_uid];
+    ++present_count;
+    unchanged_count += changed_vm_uids.contains(vm_uid) ? 0 : 1;
+  };
+  if (gateway_vm_uids.size() <= kVmsPerHostCost * gateway.written_vm_counts.size()) {
+    for (const proto::Vm* vm : resources.list_vms(gateway_vm_uids)) {
+      count_vm(vm->host_uid(), vm->uid());
+      gateway.written_vm_counts.try_emplace(vm->host_uid());
+    }
+    for (const auto& [host_uid, written_count] : gateway.written_vm_counts) {
+      gateway.vms.update_host(0, vm_counts[host_uid].second + written_count);
+    }
+    return;
+  }
+  gateway.vms = control_plane.get_vm_distribution(GatewayId(gateway_uid));
+  for (const auto& [host_uid, written_count] : gateway.written_vm_counts) {
+    for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host_uid)) {
+      if (gateway_vm_uids.contains(vm_uid)) {
+        count_vm(host_uid, vm_uid);
+      }
+    }
+    gateway.vms.update_host(vm_counts[host_uid].first, vm_counts[host_uid].second + written_count);
+  }
+}
 
 /// Returns, by UID, the gateways that `change_set` writes or in which it writes a VM.
 std::map<std::uint32_t, ProjectedGateway> project_gateways(
-    const ResourceSet& resources, const proto::ResourceChangeSet& change_set) {
+    controller::ControlPlane& control_plane, const proto::ResourceChangeSet& change_set) {
+  const ResourceSet& resources = control_plane.get_state().get_resources();
   std::map<std::uint32_t, ProjectedGateway> gateways;
   boost::unordered_flat_set<std::uint64_t> changed_vm_uids;
   for (const proto::ResourceChange& change : change_set.changes()) {
@@ -29,32 +67,29 @@ std::map<std::uint32_t, ProjectedGateway> project_gateways(
       gateways[change.gateway().uid()].declaration = &change.gateway();
     } else if (change.has_vm()) {
       changed_vm_uids.insert(change.vm().uid());
-      ++gateways[change.vm().gateway_uid()].vm_counts_by_host[change.vm().host_uid()];
+      ++gateways[change.vm().gateway_uid()].written_vm_counts[change.vm().host_uid()];
     } else if (change.deletion().kind() == proto::RESOURCE_KIND_VM) {
       changed_vm_uids.insert(change.deletion().uid());
+    }
+  }
+  for (const std::uint64_t vm_uid : changed_vm_uids) {
+    const proto::Vm* vm = resources.get_vms().find_by_uid(vm_uid);
+    if (vm != nullptr && gateways.contains(vm->gateway_uid())) {
+      gateways[vm->gateway_uid()].written_vm_counts.try_emplace(vm->host_uid());
     }
   }
   for (auto& [gateway_uid, gateway] : gateways) {
     if (gateway.declaration == nullptr) {
       gateway.declaration = resources.get_gateways().find_by_uid(gateway_uid);
     }
-    for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(gateway_uid)) {
-      if (!changed_vm_uids.contains(vm_uid)) {
-        ++gateway.vm_counts_by_host[resources.get_vms().find_by_uid(vm_uid)->host_uid()];
-      }
-    }
+    project_vms(control_plane, gateway_uid, changed_vm_uids, gateway);
   }
   return gateways;
 }
 
 void append_floor_warning(const ProjectedGateway& projected, json::array& warnings) {
   const proto::Gateway& gateway = *projected.declaration;
-  std::vector<std::uint32_t> vm_counts;
-  vm_counts.reserve(projected.vm_counts_by_host.size());
-  for (const auto& [host_uid, vm_count] : projected.vm_counts_by_host) {
-    vm_counts.push_back(vm_count);
-  }
-  const controller::FloorPlan plan = controller::plan_floors(gateway, vm_counts);
+  const controller::FloorPlan plan = controller::plan_floors(gateway, projected.vms);
   const std::uint32_t floor_ports = plan.ports_per_vm;
   if (gateway.addresses().empty()) {
     warnings.emplace_back(fmt::format(
@@ -67,14 +102,13 @@ void append_floor_warning(const ProjectedGateway& projected, json::array& warnin
     warnings.emplace_back(
         fmt::format("gateway {} is oversubscribed: {} VMs on {} hosts need more than its {} "
                     "blocks; the floor in force is {} ports per VM",
-                    gateway.name(), std::reduce(vm_counts.begin(), vm_counts.end()),
-                    vm_counts.size(), controller::count_declared_blocks(gateway), floor_ports));
+                    gateway.name(), projected.vms.get_vm_count(), projected.vms.get_host_count(),
+                    controller::count_declared_blocks(gateway), floor_ports));
   } else if (floor_ports < gateway.min_ports_per_vm()) {
-    warnings.emplace_back(
-        fmt::format("gateway {}: min_ports_per_vm={} for {} VMs does not fit its addresses; the "
-                    "floor in force is {} ports per VM",
-                    gateway.name(), gateway.min_ports_per_vm(),
-                    std::reduce(vm_counts.begin(), vm_counts.end()), floor_ports));
+    warnings.emplace_back(fmt::format(
+        "gateway {}: min_ports_per_vm={} for {} VMs does not fit its addresses; the "
+        "floor in force is {} ports per VM",
+        gateway.name(), gateway.min_ports_per_vm(), projected.vms.get_vm_count(), floor_ports));
   }
   if (plan.slice_count > 1 && plan.block_count == controller::count_declared_blocks(gateway)) {
     warnings.emplace_back(
@@ -113,12 +147,12 @@ void append_timeout_warnings(const proto::Gateway& gateway, json::array& warning
 
 }  // namespace
 
-json::array list_gateway_warnings(const controller::ControlPlane& control_plane,
+json::array list_gateway_warnings(controller::ControlPlane& control_plane,
                                   const proto::ResourceChangeSet& change_set) {
   const ClusterState& state = control_plane.get_state();
   const AnnouncedPrefixes prefixes(summarize_borders(control_plane));
   json::array warnings;
-  for (const auto& [gateway_uid, gateway] : project_gateways(state.get_resources(), change_set)) {
+  for (const auto& [gateway_uid, gateway] : project_gateways(control_plane, change_set)) {
     if (gateway.declaration != nullptr) {
       append_floor_warning(gateway, warnings);
       append_timeout_warnings(*gateway.declaration, warnings);

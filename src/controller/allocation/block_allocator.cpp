@@ -240,12 +240,30 @@ void BlockAllocator::select_free_blocks(const proto::BlockDemand& demand, std::u
   const std::uint32_t ready_count =
       demand.tcp_only() ? std::min(floor_count, block_count) : block_count;
   for (const AddressBlocks* blocks : addresses) {
-    selectors.emplace_back(state_.get_leases(), *blocks, random)
-        .add_ready_blocks(ready_count, grant);
+    selectors.emplace_back(state_, *blocks, random);
+  }
+  // A VM without a lease has no public address to keep, and its first lease is its floor.
+  const bool is_first_lease = context_->count_leases() == 0;
+  const std::uint32_t unheld_count = std::min(
+      std::max(floor_count, is_first_lease || grant.vm_ids_size() > 1 ? 1U : 0U), ready_count);
+  if (is_first_lease && !state_.get_long_holds().get_holds().is_empty()) {
+    // The first address with a block that has no long hold also gets the rest of the grant.
+    const auto has_unheld_block = [&](BlockSelector& selector) {
+      selector.add_floor_blocks(unheld_count, /*max_tuple_count=*/0, grant);
+      return !grant.block_keys().empty();
+    };
+    if (const auto first = std::ranges::find_if(selectors, has_unheld_block);
+        first != selectors.end()) {
+      std::rotate(selectors.begin(), first, first + 1);
+    }
+  }
+  for (BlockSelector& selector : selectors) {
+    selector.add_floor_blocks(unheld_count, /*max_tuple_count=*/UINT32_MAX, grant);
+    selector.add_ready_blocks(ready_count, grant);
   }
   if (ready_count == block_count) {
-    const std::uint32_t spare_count =
-        count_spare_probation_blocks(*context_, *addresses.front(), block_count, max_count);
+    const std::uint32_t spare_count = count_spare_probation_blocks(
+        *context_, selectors.front().get_blocks(), block_count, max_count);
     selectors.front().add_probation_blocks(block_count + spare_count, grant);
   }
   for (BlockSelector& selector : selectors) {

@@ -1,14 +1,20 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 
+#include "controller/interface/vm_distribution.h"
 #include "protocol/resources.pb.h"
 
 namespace blocknat::controller {
 
 /// The floor in force in one gateway.
 struct FloorPlan {
+  /// Returns whether each VM and each host has the same floor under both plans.
+  bool has_same_floors(const FloorPlan& other) const {
+    return ports_per_vm == other.ports_per_vm && leases_per_vm == other.leases_per_vm &&
+           slice_count == other.slice_count && is_oversubscribed == other.is_oversubscribed;
+  }
+
   /// At most the gateway's `min_ports_per_vm`.
   std::uint32_t ports_per_vm = 0;
   std::uint32_t leases_per_vm = 0;
@@ -24,8 +30,7 @@ struct FloorPlan {
 std::uint32_t count_declared_blocks(const proto::Gateway& gateway);
 
 /// Keeps the declared floor if it fits the gateway's addresses, and otherwise lowers it. Where
-/// there is a choice, half of the pool remains for growth. `vm_counts` has the number of the
-/// gateway's VMs on each host.
-FloorPlan plan_floors(const proto::Gateway& gateway, std::span<const std::uint32_t> vm_counts);
+/// there is a choice, half of the pool remains for growth.
+FloorPlan plan_floors(const proto::Gateway& gateway, const VmDistribution& vms);
 
 }  // namespace blocknat::controller

@@ -6,33 +6,65 @@ namespace blocknat::controller {
 
 Pool::Pool(const proto::Gateway& gateway, const VmPlacement& placement)
     : block_size_(gateway.block_size()) {
-  std::vector<std::uint32_t> vm_counts;
-  vm_counts.reserve(placement.size());
   for (const auto& [host_id, vm_ids] : placement) {
-    vm_counts.push_back(vm_ids.size());
+    distribution_.update_host(0, vm_ids.size());
   }
-  const FloorPlan plan = plan_floors(gateway, vm_counts);
+  plan_ = plan_floors(gateway, distribution_);
+  vms_.reserve(distribution_.get_vm_count());
+  hosts_.reserve(distribution_.get_host_count());
   for (const auto& [host_id, vm_ids] : placement) {
-    add_floors(host_id, vm_ids, plan);
+    add_floors(host_id, vm_ids);
   }
-  status_.reserved_blocks = status_.floor_blocks;
-  status_.floor_ports_per_vm = plan.ports_per_vm;
-  status_.host_count = placement.size();
-  status_.is_oversubscribed = plan.is_oversubscribed;
+  status_.floor_ports_per_vm = plan_.ports_per_vm;
+  status_.host_count = distribution_.get_host_count();
+  status_.is_oversubscribed = plan_.is_oversubscribed;
 }
 
-void Pool::add_floors(HostId host_id, const std::vector<VmId>& vm_ids, const FloorPlan& plan) {
+bool Pool::replace_host_vms(const proto::Gateway& gateway, HostId host_id,
+                            std::span<const VmId> vm_ids, std::span<const VmId> other_vm_ids) {
+  for (const std::span<const VmId> ids : {vm_ids, other_vm_ids}) {
+    for (const VmId vm_id : ids) {
+      const auto vm = vms_.find(vm_id);
+      if (vm == vms_.end()) {
+        continue;
+      }
+      // Its blocks are on another host.
+      if (const VmShare& share = vm->second;
+          share.host_id != host_id || share.slice_count != 0 || share.blocks.has_blocks()) {
+        return false;
+      }
+      count_excess(vm->second.blocks, -1);
+      vms_.erase(vm);
+    }
+  }
+  const HostShare previous = hosts_[host_id];
+  hosts_.erase(host_id);
+  status_.floor_blocks -= count_floor_blocks(previous);
+  status_.reserved_blocks -= previous.blocks.get_reserved_blocks();
+  distribution_.update_host(previous.vm_count, vm_ids.size());
+  status_.host_count = distribution_.get_host_count();
+  if (!vm_ids.empty()) {
+    add_floors(host_id, vm_ids);
+  }
+  return plan_floors(gateway, distribution_).has_same_floors(plan_);
+}
+
+void Pool::add_floors(HostId host_id, std::span<const VmId> vm_ids) {
   HostShare& host = hosts_[host_id];
   host.vm_count = vm_ids.size();
-  host.slice_count = std::min(plan.slice_count, std::bit_ceil(host.vm_count));
-  host.blocks.floor_blocks =
-      (host.vm_count + host.slice_count - 1) / host.slice_count * plan.leases_per_vm;
+  host.slice_count = std::min(plan_.slice_count, std::bit_ceil(host.vm_count));
+  host.blocks.floor_blocks = count_floor_blocks(host);
   status_.floor_blocks += host.blocks.floor_blocks;
+  status_.reserved_blocks += host.blocks.floor_blocks;
   for (const VmId vm_id : vm_ids) {
     vms_[vm_id] = {.host_id = host_id,
                    .is_declared = true,
-                   .blocks = {.floor_blocks = host.slice_count == 1 ? plan.leases_per_vm : 0}};
+                   .blocks = {.floor_blocks = host.slice_count == 1 ? plan_.leases_per_vm : 0}};
   }
+}
+
+std::uint32_t Pool::count_floor_blocks(const HostShare& host) const {
+  return (host.vm_count + host.slice_count - 1) / host.slice_count * plan_.leases_per_vm;
 }
 
 void Pool::add_address(Ipv4Address address, std::uint32_t block_count) {
@@ -49,7 +81,9 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
   const auto count_member = is_leased ? &Share::leased_blocks : &Share::revoked_blocks;
   (is_leased ? status_.leased_blocks : status_.revoked_blocks) += delta;
   status_.free_blocks -= delta;
-  Share& host = hosts_[host_id].blocks;
+  HostShare& holder = hosts_[host_id];
+  holder.held_block_count += delta;
+  Share& host = holder.blocks;
   status_.reserved_blocks -= host.get_reserved_blocks();
   count_excess(host, -1);
   if (owners.size() == 1) {
@@ -62,6 +96,9 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
     count_vm(owner, 1);
     count_excess(vm, 1);
     host.floor_blocks += vm.get_reserved_blocks();
+    if (!owner.is_declared && !vm.has_blocks()) {
+      vms_.erase(owners.front());
+    }
   } else {
     host.*count_member += delta;
     for (const VmId vm_id : owners) {
@@ -75,6 +112,9 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
   }
   count_excess(host, 1);
   status_.reserved_blocks += host.get_reserved_blocks();
+  if (holder.vm_count == 0 && holder.held_block_count == 0) {
+    hosts_.erase(host_id);
+  }
 }
 
 void Pool::count_vm(const VmShare& vm, int delta) {

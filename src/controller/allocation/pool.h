@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <span>
 #include <vector>
 
 #include "controller/allocation/floor_plan.h"
@@ -23,6 +24,8 @@ struct HostShare {
   std::uint32_t sliced_vm_count = 0;
   /// The part of `vm_count` that has a slice or a block of its own.
   std::uint32_t leased_vm_count = 0;
+  /// The leased and revoked blocks on this host, whoever owns them.
+  std::uint32_t held_block_count = 0;
   /// The slices of a floor lease on this host.
   std::uint32_t slice_count = 1;
   /// The sliced blocks. The floor includes the floor blocks
@@ -43,10 +46,16 @@ class Pool {
   void add_address(Ipv4Address address, std::uint32_t block_count);
   /// Moves `delta` blocks from free to `state`, or back if it is negative.
   void count_blocks(HostId host_id, const LeaseOwners& owners, BlockState state, int delta);
+  /// Makes `vm_ids` the gateway's VMs on one host, whose blocks must not be counted meanwhile.
+  /// `other_vm_ids` includes those that have left. Returns false if that changes the floors of
+  /// other hosts, and the pool must then be built again.
+  bool replace_host_vms(const proto::Gateway& gateway, HostId host_id, std::span<const VmId> vm_ids,
+                        std::span<const VmId> other_vm_ids);
   /// Sets Share::claimed_excess of a VM, if the pool has it.
   void set_claim(VmId vm_id, std::uint32_t claimed_excess);
 
   const PoolStatus& get_status() const { return status_; }
+  const VmDistribution& get_distribution() const { return distribution_; }
   std::uint32_t get_block_size() const { return block_size_; }
   /// Returns the addresses from which blocks may be granted.
   const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
@@ -60,12 +69,15 @@ class Pool {
   std::optional<SharingContext> find_context(HostId host_id, VmId vm_id) const;
 
  private:
-  void add_floors(HostId host_id, const std::vector<VmId>& vm_ids, const FloorPlan& plan);
+  void add_floors(HostId host_id, std::span<const VmId> vm_ids);
+  std::uint32_t count_floor_blocks(const HostShare& host) const;
   /// Adds `delta` to the VM counts of the host of `vm` that include it.
   void count_vm(const VmShare& vm, int delta);
   void count_excess(const Share& share, int delta);
 
   PoolStatus status_;
+  VmDistribution distribution_;
+  FloorPlan plan_;
   std::uint32_t block_size_ = 0;
   std::vector<Ipv4Address> addresses_;
   boost::unordered_flat_map<VmId, VmShare> vms_;

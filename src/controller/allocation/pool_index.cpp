@@ -1,7 +1,5 @@
 #include "controller/allocation/pool_index.h"
 
-#include <boost/unordered/unordered_flat_set.hpp>
-
 namespace blocknat::controller {
 namespace {
 
@@ -10,30 +8,75 @@ constexpr std::uint32_t kClaimFactor = 4;
 /// A claim lasts this long after the VM was denied a block or grew.
 constexpr Duration kClaimDuration = 5s;
 
-/// Only the index by host has the owners. Its blocks of one VM mostly follow each other.
-void count_host_blocks(const LeaseMap& leases, HostId host_id, Pool& pool) {
-  const Ipv4Address first_address = pool.get_addresses().front();
-  const Ipv4Address last_address = pool.get_addresses().back();
-  const HostBlock* run = nullptr;
-  int run_length = 0;
-  const auto finish_run = [&] {
-    if (run != nullptr) {
-      pool.count_blocks(host_id, leases.get_owners(*run), run->state, std::exchange(run_length, 0));
+/// After a larger change, building the pools again is faster than updating them host by host.
+constexpr std::size_t kMaxIncrementalVmChanges = 2000;
+
+/// Counts blocks in a pool, with one update for each run of one VM's blocks.
+class BlockCounter {
+ public:
+  /// `delta` is 1 to add the blocks, or -1 to remove them.
+  BlockCounter(const LeaseMap& leases, Pool& pool, int delta)
+      : leases_(leases), pool_(pool), delta_(delta) {}
+  BlockCounter(const BlockCounter&) = delete;
+  BlockCounter& operator=(const BlockCounter&) = delete;
+  ~BlockCounter() { finish_run(); }
+
+  void count_block(HostId host_id, const HostBlock& block) {
+    if (run_ == nullptr || !block.vm_id.is_valid() || block.vm_id != run_->vm_id ||
+        block.state != run_->state || host_id != host_id_) {
+      finish_run();
+      run_ = &block;
+      host_id_ = host_id;
     }
-  };
+    run_length_ += delta_;
+  }
+
+ private:
+  void finish_run() {
+    if (run_ != nullptr) {
+      pool_.count_blocks(host_id_, leases_.get_owners(*run_), run_->state,
+                         std::exchange(run_length_, 0));
+    }
+  }
+
+  const LeaseMap& leases_;
+  Pool& pool_;
+  int delta_;
+  HostId host_id_;
+  const HostBlock* run_ = nullptr;
+  int run_length_ = 0;
+};
+
+void count_host_blocks(const LeaseMap& leases, HostId host_id, int delta, Pool& pool) {
+  BlockCounter counter(leases, pool, delta);
   for (const HostBlock& block : leases.get_host_blocks(host_id)) {
-    const Ipv4Address address = block.key.address;
-    if (address < first_address || address > last_address || !pool.contains_address(address)) {
+    if (pool.contains_address(block.key.address)) {
+      counter.count_block(host_id, block);
+    }
+  }
+}
+
+void count_address_blocks(const LeaseMap& leases, const AddressBlocks& blocks, Pool& pool) {
+  BlockCounter counter(leases, pool, 1);
+  // Only the index by host has the owners. The blocks of one grant follow each other in both.
+  HostId host_id;
+  std::span<const HostBlock> later_blocks;
+  for (const Block& block : blocks.blocks.get_unordered_blocks()) {
+    if (block.state == BlockState::Free || !block.host_id.is_valid()) {
+      pool.count_blocks(HostId(), {}, block.state, 1);
       continue;
     }
-    if (run == nullptr || !block.vm_id.is_valid() || block.vm_id != run->vm_id ||
-        block.state != run->state) {
-      finish_run();
-      run = &block;
+    if (block.host_id != host_id || later_blocks.empty() ||
+        later_blocks.front().lease_id != block.lease_id) {
+      host_id = block.host_id;
+      const std::span<const HostBlock> host_blocks = leases.get_host_blocks(host_id);
+      later_blocks = {
+          std::ranges::lower_bound(host_blocks, block.lease_id, {}, &HostBlock::lease_id),
+          host_blocks.end()};
     }
-    ++run_length;
+    counter.count_block(host_id, later_blocks.front());
+    later_blocks = later_blocks.subspan(1);
   }
-  finish_run();
 }
 
 }  // namespace
@@ -43,18 +86,19 @@ const Pool& PoolIndex::get_pool(GatewayId gateway_id) {
     return iterator->second;
   }
   const auto* gateway = state_.get_resources().get_gateways().find_by_uid(gateway_id.get_value());
-  return gateway != nullptr ? pools_.emplace(gateway_id, build_pool(*gateway)).first->second
-                            : empty_pool_;
+  if (gateway == nullptr) {
+    return empty_pool_;
+  }
+  ++build_count_;
+  return pools_.emplace(gateway_id, build_pool(*gateway)).first->second;
 }
 
 void PoolIndex::apply_changes(const StateChanges& changes) {
   if (changes.reloaded) {
     pools_.clear();
   }
-  for (const auto* gateway_ids : {&changes.gateways, &changes.vm_gateways}) {
-    for (const GatewayId gateway_id : *gateway_ids) {
-      pools_.erase(gateway_id);
-    }
+  for (const GatewayId gateway_id : changes.gateways) {
+    pools_.erase(gateway_id);
   }
   for (const BlockChange& change : changes.blocks) {
     const auto iterator = pools_.find(change.gateway_id);
@@ -63,6 +107,59 @@ void PoolIndex::apply_changes(const StateChanges& changes) {
       iterator->second.count_blocks(change.host_id, change.owners, change.state, 1);
     }
   }
+  apply_vm_changes(changes.vms);
+}
+
+void PoolIndex::apply_vm_changes(std::span<const VmChange> changes) {
+  std::map<std::pair<GatewayId, HostId>, std::vector<VmId>> changed_vm_ids;
+  for (const auto& [previous, current] : changes) {
+    const bool is_same_attachment =
+        previous && current && previous->attachment_id() == current->attachment_id();
+    if (is_same_attachment && previous->host_uid() == current->host_uid() &&
+        previous->gateway_uid() == current->gateway_uid()) {
+      continue;
+    }
+    for (const proto::Vm* vm : {previous.get(), current.get()}) {
+      if (vm == nullptr) {
+        continue;
+      }
+      const GatewayId gateway_id(vm->gateway_uid());
+      if (is_same_attachment || changes.size() > kMaxIncrementalVmChanges) {
+        pools_.erase(gateway_id);
+      } else {
+        changed_vm_ids[{gateway_id, HostId(vm->host_uid())}].emplace_back(vm->attachment_id());
+      }
+    }
+  }
+  for (const auto& [key, vm_ids] : changed_vm_ids) {
+    const auto pool = pools_.find(key.first);
+    if (pool != pools_.end() && !update_host(pool->second, key.first, key.second, vm_ids)) {
+      pools_.erase(pool);
+    }
+  }
+}
+
+bool PoolIndex::update_host(Pool& pool, GatewayId gateway_id, HostId host_id,
+                            std::span<const VmId> changed_vm_ids) const {
+  const ResourceSet& resources = state_.get_resources();
+  std::vector<VmId> vm_ids;
+  for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(host_id.get_value()))) {
+    if (GatewayId(vm->gateway_uid()) == gateway_id) {
+      vm_ids.emplace_back(vm->attachment_id());
+    }
+  }
+  count_host_blocks(state_.get_leases(), host_id, -1, pool);
+  if (!pool.replace_host_vms(*resources.get_gateways().find_by_uid(gateway_id.get_value()), host_id,
+                             vm_ids, changed_vm_ids)) {
+    return false;
+  }
+  count_host_blocks(state_.get_leases(), host_id, 1, pool);
+  for (const VmId vm_id : vm_ids) {
+    if (const auto claim = claims_.find({gateway_id, vm_id}); claim != claims_.end()) {
+      pool.set_claim(vm_id, claim->second.claimed_excess);
+    }
+  }
+  return true;
 }
 
 void PoolIndex::record_demand(HostId host_id, const proto::BlockDemand& demand,
@@ -109,28 +206,17 @@ Pool PoolIndex::build_pool(const proto::Gateway& gateway) const {
   const ResourceSet& resources = state_.get_resources();
   const LeaseMap& leases = state_.get_leases();
   Pool::VmPlacement placement;
-  for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(gateway.uid())) {
-    const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
-    placement[HostId(vm.host_uid())].emplace_back(vm.attachment_id());
+  for (const proto::Vm* vm : resources.list_vms(resources.get_gateway_vm_uids(gateway.uid()))) {
+    placement[HostId(vm->host_uid())].emplace_back(vm->attachment_id());
   }
   Pool pool(gateway, placement);
-  boost::unordered_flat_set<HostId> holder_ids;
   for (const std::uint32_t address : gateway.addresses()) {
     const AddressBlocks* blocks = leases.find_address(Ipv4Address(address));
     if (blocks == nullptr || state_.get_address_use(blocks->address) != AddressUse::Active) {
       continue;
     }
     pool.add_address(blocks->address, blocks->blocks.size());
-    for (const Block& block : blocks->blocks) {
-      if (block.state != BlockState::Free && !block.host_id.is_valid()) {
-        pool.count_blocks(HostId(), {}, block.state, 1);
-      } else if (block.state != BlockState::Free) {
-        holder_ids.insert(block.host_id);
-      }
-    }
-  }
-  for (const HostId host_id : holder_ids) {
-    count_host_blocks(leases, host_id, pool);
+    count_address_blocks(leases, *blocks, pool);
   }
   const GatewayId gateway_id(gateway.uid());
   for (auto claim = claims_.lower_bound({gateway_id, VmId()});

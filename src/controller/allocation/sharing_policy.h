@@ -23,6 +23,7 @@ struct Share {
   /// The excess blocks that a VM is assumed to need after a denial, or 0: see PoolIndex.
   std::uint32_t claimed_excess = 0;
 
+  bool has_blocks() const { return leased_blocks != 0 || revoked_blocks != 0; }
   /// Returns the free blocks that the pool reserves for this floor.
   std::uint32_t get_reserved_blocks() const {
     return floor_blocks - std::min(floor_blocks, leased_blocks + revoked_blocks);

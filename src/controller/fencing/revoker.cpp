@@ -161,10 +161,10 @@ void Revoker::start_quarantine(const LeaseReference& lease, MonotonicTime curren
 }
 
 void Revoker::fence_ownerless_leases() {
-  if (!may_have_ownerless_leases_) {
+  const LeaseMap& leases = view_.get_state().get_leases();
+  if (!may_have_ownerless_leases_ || leases.get_ownerless_count() == 0) {
     return;
   }
-  const LeaseMap& leases = view_.get_state().get_leases();
   proto::BlockList blocks;
   for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
     for (const HostBlock& block : leases.get_host_blocks(HostId(host.uid()))) {

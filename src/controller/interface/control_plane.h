@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/interface/vm_distribution.h"
 #include "protocol/control.pb.h"
 #include "state/cluster_state.h"
 
@@ -130,6 +131,8 @@ class StateObserver {
  public:
   virtual ~StateObserver() = default;
 
+  /// Precedes handle_state_reloaded.
+  virtual void compare_states(const ClusterState& /*previous*/, const ClusterState& /*state*/) {}
   /// The state was replaced by a checkpoint, so entries may have been skipped.
   virtual void handle_state_reloaded(const ClusterState& state) = 0;
   /// `state` includes `entry`.
@@ -154,6 +157,7 @@ class ControlPlane {
   /// running, it hears a majority of the controllers, and none of them hears the border.
   virtual bool is_border_silence_confirmed(const std::string& name) const = 0;
   virtual PoolStatus get_pool_status(GatewayId gateway_id) = 0;
+  virtual VmDistribution get_vm_distribution(GatewayId gateway_id) = 0;
 
   /// If `is_current`, get_state() includes every change that any controller had confirmed before
   /// this call. Takes at most 1 s.

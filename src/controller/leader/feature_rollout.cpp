@@ -81,15 +81,14 @@ std::uint64_t compute_available_features(const ClusterView& view) {
 
 std::optional<Alert> find_outdated_agent_alert(const ClusterView& view) {
   const ResourceSet& resources = view.get_state().get_resources();
-  for (const proto::Host& host : resources.get_hosts()) {
-    const HostRecord& record = view.hosts.get_record(HostId(host.uid()));
-    if (record.config_digest != 0 &&
-        !has_feature(record.node_version.features(), Feature::GuestIds) &&
-        has_restricted_vm(resources, host)) {
+  for (const HostId host_id : view.hosts.get_outdated_hosts()) {
+    const HostRecord& record = view.hosts.get_record(host_id);
+    const proto::Host* host = resources.get_hosts().find_by_uid(host_id.get_value());
+    if (host != nullptr && record.config_digest != 0 && has_restricted_vm(resources, *host)) {
       return Alert{"AgentOutdated",
                    fmt::format("upgrade host {}: release {} cannot check a guest_id, so its "
                                "VMs that have one are detached",
-                               host.name(), get_release(record.node_version))};
+                               host->name(), get_release(record.node_version))};
     }
   }
   return std::nullopt;

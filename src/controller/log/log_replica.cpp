@@ -98,6 +98,9 @@ Status LogReplica::append_entry(std::string bytes, DecodedEntry entry, Monotonic
 }
 
 void LogReplica::reset_state(ClusterState state) {
+  for (StateObserver* observer : observers_) {
+    observer->compare_states(revealed_state_, state);
+  }
   runner_.discard_value(std::exchange(revealed_state_, std::move(state)));
   entries_.clear();
   retained_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "controller/nodes/host_directory.h"
 
+#include "state/features.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -28,6 +30,11 @@ void HostDirectory::record_heartbeat(const proto::HostHeartbeat& heartbeat,
   record.lease_digest = heartbeat.lease_digest();
   record.is_opening_interfaces = heartbeat.is_opening_interfaces();
   record.node_version = heartbeat.node_version();
+  if (has_feature(record.node_version.features(), Feature::GuestIds)) {
+    outdated_hosts_.erase(HostId(heartbeat.host_id()));
+  } else {
+    outdated_hosts_.emplace(heartbeat.host_id());
+  }
   if (!heartbeat.statistics().empty()) {
     if (statistics_observer_) {
       statistics_observer_(HostId(heartbeat.host_id()), record.statistics, heartbeat.statistics());
@@ -51,6 +58,7 @@ void HostDirectory::remove_undeclared_hosts(const ResourceSet& resources) {
     erase_if(records_, [&](const auto& entry) {
       return resources.get_hosts().find_by_uid(entry.first.get_value()) == nullptr;
     });
+    std::erase_if(outdated_hosts_, [&](HostId host_id) { return !records_.contains(host_id); });
   }
 }
 

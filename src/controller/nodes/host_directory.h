@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
+#include <set>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -55,9 +56,12 @@ class HostDirectory {
   void remove_undeclared_hosts(const ResourceSet& resources);
   /// Returns an empty record for a host that has not been heard.
   const HostRecord& get_record(HostId host_id) const;
+  /// Returns the hosts whose last heartbeat lacks Feature::GuestIds.
+  const std::set<HostId>& get_outdated_hosts() const { return outdated_hosts_; }
 
  private:
   boost::unordered_flat_map<HostId, HostRecord> records_;
+  std::set<HostId> outdated_hosts_;
   const HostRecord empty_record_;
   StatisticsObserver statistics_observer_;
 };

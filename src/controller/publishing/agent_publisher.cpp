@@ -98,7 +98,10 @@ void AgentPublisher::publish_updates(const ServingStatus& status, MonotonicTime 
   if (!std::exchange(status_, status).is_ready && status.is_ready) {
     queue_all_sessions();
   }
-  for (std::size_t count = 0; count < kMaxUpdatesPerCall && !update_queue_.empty(); ++count) {
+  const std::uint64_t build_limit = views_.get_pool_build_count() + kMaxPoolBuildsPerStep;
+  for (std::size_t count = 0; count < kMaxUpdatesPerCall && !update_queue_.empty() &&
+                              views_.get_pool_build_count() < build_limit;
+       ++count) {
     if (const auto entry = sessions_.find(update_queue_.front()); entry != sessions_.end()) {
       if (!is_update_due(entry->second, current_time)) {
         entry->second.is_queued = false;

@@ -105,8 +105,26 @@ void HostViewBuilder::visit_leases(HostId host_id, const auto& visit) {
 bool HostViewBuilder::apply_changes(const StateChanges& changes,
                                     std::vector<HostId>& changed_hosts) {
   pools_.apply_changes(changes);
+  const bool affects_all_hosts = collect_changed_hosts(changes, changed_hosts);
+  if (affects_all_hosts || !changes.gateways.empty() || !changes.addresses.empty()) {
+    lease_digests_.clear();
+  }
+  for (const HostId host_id : changed_hosts) {
+    lease_digests_.erase(host_id);
+  }
+  return affects_all_hosts;
+}
+
+bool HostViewBuilder::collect_changed_hosts(const StateChanges& changes,
+                                            std::vector<HostId>& changed_hosts) {
   changed_pools_.insert(changes.gateways.begin(), changes.gateways.end());
-  changed_pools_.insert(changes.vm_gateways.begin(), changes.vm_gateways.end());
+  for (const auto& [previous, current] : changes.vms) {
+    for (const proto::Vm* vm : {previous.get(), current.get()}) {
+      if (vm != nullptr) {
+        changed_pools_.emplace(vm->gateway_uid());
+      }
+    }
+  }
   for (const BlockChange& change : changes.blocks) {
     changed_pools_.insert(change.gateway_id);
     if (changed_hosts.empty() || changed_hosts.back() != change.host_id) {
@@ -149,10 +167,15 @@ void HostViewBuilder::collect_pool_changes(MonotonicTime current_time,
   for (const GatewayId gateway_id : pools_.expire_claims(current_time)) {
     changed_pools_.insert(gateway_id);
   }
-  for (const GatewayId gateway_id : changed_pools_) {
+  const std::uint64_t build_limit = pools_.get_build_count() + kMaxPoolBuildsPerStep;
+  for (const GatewayId gateway_id : std::exchange(changed_pools_, {})) {
     // No host has been told of the other pools, which are built when the first one asks.
     const auto published = published_pools_.find(gateway_id);
     if (published == published_pools_.end()) {
+      continue;
+    }
+    if (pools_.get_build_count() >= build_limit) {
+      changed_pools_.insert(gateway_id);
       continue;
     }
     const Pool& pool = get_pool(gateway_id);
@@ -169,7 +192,6 @@ void HostViewBuilder::collect_pool_changes(MonotonicTime current_time,
       append_hosts_above_floor(pool, changed_hosts);
     }
   }
-  changed_pools_.clear();
 }
 
 void HostViewBuilder::invalidate_gateway_hosts(GatewayId gateway_id,
@@ -221,10 +243,16 @@ bool HostViewBuilder::build_update(const proto::Host& host, std::uint64_t agent_
 }
 
 std::uint64_t HostViewBuilder::compute_lease_digest(HostId host_id) {
+  if (const auto entry = lease_digests_.find(host_id); entry != lease_digests_.end()) {
+    return entry->second;
+  }
   std::uint64_t digest = kEmptyHostLeaseDigest;
   visit_leases(host_id, [&](const HostBlock& block, proto::Lease::State state) {
     digest ^= compute_host_lease_hash(block.lease_id, state);
   });
+  if (state_.get_inactive_addresses().empty()) {
+    lease_digests_.emplace(host_id, digest);
+  }
   return digest;
 }
 
@@ -241,12 +269,11 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
   for (const proto::Border& border : state_.get_border_membership().members()) {
     digest = combine_hashes(hash_version(digest, border), border.drained() ? 1 : 0);
   }
-  std::set<GatewayId> gateway_ids;
-  for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host.uid())) {
-    const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
-    digest = hash_version(digest, vm);
-    gateway_ids.emplace(vm.gateway_uid());
-    summary.vms.emplace_back(vm.gateway_uid(), vm.attachment_id());
+  boost::container::flat_set<GatewayId> gateway_ids;
+  for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(host.uid()))) {
+    digest = hash_version(digest, *vm);
+    gateway_ids.emplace(vm->gateway_uid());
+    summary.vms.emplace_back(vm->gateway_uid(), vm->attachment_id());
   }
   std::ranges::sort(summary.vms);
   for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {

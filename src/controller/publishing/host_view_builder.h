@@ -43,6 +43,8 @@ class HostViewBuilder {
 
   std::uint64_t get_config_digest(const proto::Host& host) { return get_summary(host).digest; }
   std::uint64_t compute_lease_digest(HostId host_id);
+  /// A caller that loops over hosts ends its step once this has grown by kMaxPoolBuildsPerStep.
+  std::uint64_t get_pool_build_count() const { return pools_.get_build_count(); }
   const Pool& get_pool(GatewayId gateway_id) { return pools_.get_pool(gateway_id); }
 
  private:
@@ -59,6 +61,7 @@ class HostViewBuilder {
     PoolPressure pressure = PoolPressure::None;
   };
 
+  bool collect_changed_hosts(const StateChanges& changes, std::vector<HostId>& changed_hosts);
   const ConfigSummary& get_summary(const proto::Host& host);
   void invalidate_gateway_hosts(GatewayId gateway_id, std::vector<HostId>& changed_hosts);
   std::uint32_t get_published_floor(GatewayId gateway_id);
@@ -76,6 +79,8 @@ class HostViewBuilder {
   const ClusterState& state_;
   PoolIndex pools_;
   boost::unordered_flat_map<HostId, ConfigSummary> summaries_;
+  /// Empty while an address is inactive, because the state of its leases depends on other hosts.
+  boost::unordered_flat_map<HostId, std::uint64_t> lease_digests_;
   boost::unordered_flat_map<GatewayId, PublishedPool> published_pools_;
   boost::unordered_flat_set<GatewayId> changed_pools_;
 };

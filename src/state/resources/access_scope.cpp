@@ -77,9 +77,9 @@ PlanStatus check_suspensions(const ResourceSet& resources, const proto::Vm& vm) 
   if (gateway == nullptr) {
     return {};
   }
-  for (const std::uint64_t uid : resources.get_gateway_vm_uids(gateway->uid())) {
+  for (const std::uint64_t uid : resources.get_suspended_vm_uids(gateway->uid())) {
     const proto::Vm& other = *resources.get_vms().find_by_uid(uid);
-    if (other.suspended() && has_source_address(vm, Ipv4Address(other.address()))) {
+    if (has_source_address(vm, Ipv4Address(other.address()))) {
       return reject_resource(ApplyError::FORBIDDEN, vm,
                              fmt::format("address: {} belongs to a suspended VM of gateway {:?}",
                                          to_string(Ipv4Address(other.address())), vm.gateway()));

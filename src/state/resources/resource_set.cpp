@@ -24,10 +24,13 @@ void erase_vm_uid(auto& index, std::uint32_t owner_uid, std::uint64_t vm_uid) {
   }
 }
 
-void build_vm_index(const ResourceTable<proto::Vm>& vms, auto get_owner_uid, auto& index) {
+void build_vm_index(const ResourceTable<proto::Vm>& vms, auto get_owner_uid, auto& index,
+                    bool is_for_suspended_vms = false) {
   boost::unordered_flat_map<std::uint32_t, VmUidSet::sequence_type> owner_vm_uids;
   for (const proto::Vm& vm : vms) {
-    owner_vm_uids[(vm.*get_owner_uid)()].push_back(vm.uid());
+    if (!is_for_suspended_vms || vm.suspended()) {
+      owner_vm_uids[(vm.*get_owner_uid)()].push_back(vm.uid());
+    }
   }
   for (auto& [owner_uid, vm_uids] : owner_vm_uids) {
     index[owner_uid].get_mutable().adopt_sequence(std::move(vm_uids));
@@ -73,9 +76,15 @@ Status ResourceSet::import_vms(std::span<const std::string_view> encoded_vms, Ta
   };
   BLOCKNAT_RETURN_IF_ERROR(runner.run_fallible_parts(kParallelPartCount, parse_part));
   vms_ = ResourceTable<proto::Vm>(std::move(vms), runner);
-  runner.run_in_parallel(2, [&](std::size_t part_index) {
-    part_index == 0 ? build_vm_index(vms_, &proto::Vm::host_uid, vm_uids_by_host_)
-                    : build_vm_index(vms_, &proto::Vm::gateway_uid, vm_uids_by_gateway_);
+  runner.run_in_parallel(3, [&](std::size_t part_index) {
+    if (part_index == 0) {
+      build_vm_index(vms_, &proto::Vm::host_uid, vm_uids_by_host_);
+    } else if (part_index == 1) {
+      build_vm_index(vms_, &proto::Vm::gateway_uid, vm_uids_by_gateway_);
+    } else {
+      build_vm_index(vms_, &proto::Vm::gateway_uid, suspended_vm_uids_by_gateway_,
+                     /*is_for_suspended_vms=*/true);
+    }
   });
   return {};
 }
@@ -90,6 +99,21 @@ const VmUidSet& ResourceSet::get_host_vm_uids(std::uint32_t host_uid) const {
 
 const VmUidSet& ResourceSet::get_gateway_vm_uids(std::uint32_t gateway_uid) const {
   return find_vm_uids(vm_uids_by_gateway_, gateway_uid);
+}
+
+const VmUidSet& ResourceSet::get_suspended_vm_uids(std::uint32_t gateway_uid) const {
+  return find_vm_uids(suspended_vm_uids_by_gateway_, gateway_uid);
+}
+
+std::vector<const proto::Vm*> ResourceSet::list_vms(const VmUidSet& vm_uids) const {
+  std::vector<const proto::Vm*> vms;
+  vms.reserve(vm_uids.size());
+  for (const std::uint64_t vm_uid : vm_uids) {
+    const auto* bytes = reinterpret_cast<const char*>(vms.emplace_back(vms_.find_by_uid(vm_uid)));
+    __builtin_prefetch(bytes + sizeof(proto::Vm) / 2);
+    __builtin_prefetch(bytes + sizeof(proto::Vm) - 1);
+  }
+  return vms;
 }
 
 const proto::Gateway* ResourceSet::find_address_gateway(std::uint32_t address) const {
@@ -191,6 +215,9 @@ void ResourceSet::put_vm(const proto::Vm& vm) {
   vms_.put(vm);
   vm_uids_by_host_[vm.host_uid()].get_mutable().insert(vm.uid());
   vm_uids_by_gateway_[vm.gateway_uid()].get_mutable().insert(vm.uid());
+  if (vm.suspended()) {
+    suspended_vm_uids_by_gateway_[vm.gateway_uid()].get_mutable().insert(vm.uid());
+  }
 }
 
 void ResourceSet::unindex_gateway(std::string_view name) {
@@ -210,6 +237,9 @@ void ResourceSet::unindex_vm(std::string_view name) {
   if (const proto::Vm* vm = vms_.find_by_name(name)) {
     erase_vm_uid(vm_uids_by_host_, vm->host_uid(), vm->uid());
     erase_vm_uid(vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
+    if (vm->suspended()) {
+      erase_vm_uid(suspended_vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
+    }
   }
 }
 

@@ -41,6 +41,9 @@ class ResourceSet {
 
   const VmUidSet& get_host_vm_uids(std::uint32_t host_uid) const;
   const VmUidSet& get_gateway_vm_uids(std::uint32_t gateway_uid) const;
+  const VmUidSet& get_suspended_vm_uids(std::uint32_t gateway_uid) const;
+  /// Returns the VMs with `vm_uids`, and starts loading all of them into the CPU cache.
+  std::vector<const proto::Vm*> list_vms(const VmUidSet& vm_uids) const;
   /// Returns the gateway that declares the public `address`, or nullptr.
   const proto::Gateway* find_address_gateway(std::uint32_t address) const;
 
@@ -83,6 +86,7 @@ class ResourceSet {
   UidCounters last_uids_;
   VmIndex vm_uids_by_host_;
   VmIndex vm_uids_by_gateway_;
+  VmIndex suspended_vm_uids_by_gateway_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> gateway_uid_by_address_;
 };
 

@@ -99,6 +99,15 @@ class ResourceTable {
     return resource == nullptr ? nullptr : *resource;
   }
 
+  /// Returns a pointer that outlives a change, or null.
+  Pointer share_by_name(std::string_view name) const {
+    if (find_by_name(name) == nullptr) {
+      return nullptr;
+    }
+    const Chunk& chunk = *std::ranges::lower_bound(chunks_, name, {}, get_last_name);
+    return *std::ranges::lower_bound(*chunk, name, {}, get_name);
+  }
+
   /// Inserts `resource`, replacing any resource with the same name.
   void put(const Resource& resource) {
     auto stored = std::make_shared<const Resource>(resource);
