@@ -33,6 +33,10 @@ Status run_border(const BorderOptions& options) {
 }  // namespace
 }  // namespace blocknat::border
 
+/// jemalloc's options. Without the thread, the memory of a snapshot is returned only by later
+/// calls.
+extern "C" const char* const malloc_conf = "background_thread:true,dirty_decay_ms:200,narenas:2";
+
 // NOLINTNEXTLINE(bugprone-exception-escape): only a defect in the option table throws.
 int main(int argc, char** argv) {
   CLI::App app("Forwards packets between blocknat's hosts and the internet.");

@@ -1,6 +1,7 @@
 #include "apps/cli/paged_list.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 #include <deque>
@@ -11,6 +12,7 @@
 #include "config/json_reader.h"
 #include "config/json_writer.h"
 #include "config/yaml_writer.h"
+#include "io/clock.h"
 
 namespace blocknat::cli {
 namespace {
@@ -18,6 +20,34 @@ namespace {
 namespace json = boost::json;
 
 constexpr std::size_t kMaxConcurrentPageCount = 4;
+constexpr Duration kProgressDelay = 500ms;
+
+/// Shows on a terminal's standard error how far a slow list has got, and erases that at the end.
+class ProgressLine {
+ public:
+  explicit ProgressLine(std::string_view collection) : collection_(collection) {}
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine() {
+    if (is_shown_) {
+      std::ignore = std::fputs("\r\033[K", stderr);
+    }
+  }
+
+  void add_items(std::size_t item_count) {
+    item_count_ += item_count;
+    if (get_monotonic_time() >= start_time_ + kProgressDelay && isatty(STDERR_FILENO) != 0) {
+      is_shown_ = true;
+      fmt::print(stderr, "\rfetched {} {}", item_count_, collection_);
+    }
+  }
+
+ private:
+  std::string_view collection_;
+  MonotonicTime start_time_ = get_monotonic_time();
+  std::size_t item_count_ = 0;
+  bool is_shown_ = false;
+};
 
 /// Returns `format_page(items)` for each page that has items, in order. The pages are parsed and
 /// formatted on other threads, while the next ones are fetched.
@@ -32,13 +62,18 @@ Result<std::vector<Output>> format_pages(
   };
   std::map<std::string, std::string> parameters = request.filters;
   // Encoding a page occupies the controller's event loop for a few milliseconds.
-  parameters["limit"] = request.collection == "leases" ? "10000" : "2000";
+  const std::size_t page_size = request.collection == "leases" ? 10'000 : 2000;
+  parameters["limit"] = std::to_string(page_size);
+  ProgressLine progress(request.collection);
   std::deque<std::future<Result<std::optional<Output>>>> pending_pages;
   std::vector<Output> outputs;
   for (bool has_next_page = true; has_next_page;) {
     BLOCKNAT_ASSIGN_OR_RETURN(page, client.get_page(api::make_target(
                                         make_resource_path(request.collection, ""), parameters)));
     has_next_page = !page.next_page_token.empty();
+    if (has_next_page) {
+      progress.add_items(page_size);
+    }
     parameters["page_token"] = page.next_page_token;
     pending_pages.push_back(std::async(std::launch::async, process_page, std::move(page.body)));
     for (; pending_pages.size() > (has_next_page ? kMaxConcurrentPageCount : 0);

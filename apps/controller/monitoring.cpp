@@ -89,6 +89,8 @@ MonitoringHandlers make_monitoring_handlers(ControllerDaemon& daemon, api::ApiSe
     api_server.collect_metrics(metrics);
     daemon.get_store().collect_metrics(metrics);
   };
+  handlers.collect_slow_metrics =
+      std::bind_front(&api::ApiServer::collect_slow_metrics, &api_server);
   handlers.check_ready = [&core] { return check_ready(core); };
   handlers.get_status = [&core] { return format_status(core); };
   handlers.list_leases = [&core] { return list_leases(core.get_state().get_leases()); };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "api/request.h"
+#include "api/step_scheduler.h"
 #include "api/usage_cache.h"
 #include "api/vm_departures.h"
 #include "base/wall_time.h"
@@ -19,6 +20,7 @@ struct ApiContext {
   std::function<WallTime()> get_wall_time;
   UsageCache usage_cache{control_plane};
   VmDepartures vm_departures{control_plane};
+  StepScheduler steps{loop, control_plane};
   /// Decodes and plans large manifests.
   WorkerThread planning_worker{loop};
   /// This controller has caught up with the cluster since it started.

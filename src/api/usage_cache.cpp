@@ -78,11 +78,9 @@ bool UsageCache::is_vm_stale(const proto::Vm& vm) {
   return !host.is_connected || !(host.is_complete || host.vms.contains(vm.attachment_id()));
 }
 
-void UsageCache::refresh_hosts(MonotonicTime current_time) {
+void UsageCache::count_host(std::uint32_t host_uid, MonotonicTime current_time) {
   is_counting_ = true;
-  for (const proto::Host& host : control_plane_.get_state().get_resources().get_hosts()) {
-    get_refreshed_host(host.uid(), current_time);
-  }
+  get_refreshed_host(host_uid, current_time);
 }
 
 void UsageCache::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& /*changes*/,
@@ -122,10 +120,9 @@ void UsageCache::refresh_host(std::uint32_t host_uid, HostEntry& host, Duration 
   const std::string& statistics = status.statistics;
   host.is_connected = status.is_connected;
   const ResourceSet& resources = control_plane_.get_state().get_resources();
-  for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host_uid)) {
-    const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
-    const CountedVm initial{.gateway_uid = vm.gateway_uid(), .has_baseline = host.is_complete};
-    host.counted_vms.try_emplace(vm.attachment_id(), initial).first->second.absent_count = 0;
+  for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(host_uid))) {
+    const CountedVm initial{.gateway_uid = vm->gateway_uid(), .has_baseline = host.is_complete};
+    host.counted_vms.try_emplace(vm->attachment_id(), initial).first->second.absent_count = 0;
   }
   // A refusal in the last report of a dead host must not stay recent.
   for (auto& [attachment_id, usage] : host.vms) {

@@ -59,8 +59,8 @@ class UsageCache final : public controller::StateObserver {
   /// has not reported yet, or had no space for the VM in its report.
   bool is_vm_stale(const proto::Vm& vm);
 
-  /// Adds the last report of every host to the gateways' totals.
-  void refresh_hosts(MonotonicTime current_time);
+  /// Adds the host's last report to the gateways' totals.
+  void count_host(std::uint32_t host_uid, MonotonicTime current_time);
 
   /// Returns the refusals in the decoded reports. They do not decrease when a VM is deleted.
   const RefusalTotals& get_gateway_refusals(std::uint32_t gateway_uid) {
@@ -104,7 +104,7 @@ class UsageCache final : public controller::StateObserver {
   std::unordered_map<std::uint32_t, HostEntry> hosts_;
   std::unordered_map<std::uint32_t, RefusalTotals> refusals_by_gateway_;
   MonotonicTime cleanup_time_;
-  /// Until the first refresh_hosts, nobody reads the totals, and revealed entries may be old ones.
+  /// Until the first count_host, nobody reads the totals, and revealed entries may be old ones.
   bool is_counting_ = false;
 };
 

@@ -24,8 +24,8 @@ void ThreadTaskRunner::start_task(std::function<void()> task) {
   });
 }
 
-void ThreadTaskRunner::run_in_parallel(std::size_t part_count,
-                                       const std::function<void(std::size_t)>& run_part) {
+void ParallelRunner::run_in_parallel(std::size_t part_count,
+                                     const std::function<void(std::size_t)>& run_part) {
   std::vector<std::jthread> threads;
   for (std::size_t part_index = 1; part_index < part_count; ++part_index) {
     threads.emplace_back(std::cref(run_part), part_index);

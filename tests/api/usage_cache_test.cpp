@@ -22,6 +22,12 @@ TEST(RefusalRankTest, PutsCurrentRefusalsBeforeOldOnes) {
 
 class UsageCacheTest : public testing::Test, protected controller::TestRegion {
  protected:
+  void count_hosts(MonotonicTime current_time) {
+    for (const proto::Host& host : get_leader().get_state().get_resources().get_hosts()) {
+      cache.count_host(host.uid(), current_time);
+    }
+  }
+
   UsageCacheTest() { run_for(1s); }
 
   proto::Vm get_vm(const std::string& name) {
@@ -47,7 +53,7 @@ class UsageCacheTest : public testing::Test, protected controller::TestRegion {
   void report_bytes(const std::map<std::uint64_t, std::uint64_t>& byte_counts,
                     bool is_complete = true) {
     send_report(byte_counts, is_complete);
-    cache.refresh_hosts(cache_time += 1s);
+    count_hosts(cache_time += 1s);
   }
 
   void delete_vm(const std::string& name) {
@@ -78,7 +84,7 @@ TEST_F(UsageCacheTest, ControllerAcceptsTheReportOfACrowdedHost) {
 }
 
 TEST_F(UsageCacheTest, VmIsStaleUntilAReportCoversIt) {
-  cache.refresh_hosts(cache_time);
+  count_hosts(cache_time);
   EXPECT_TRUE(cache.is_vm_stale(vm));
   report_bytes({}, /*is_complete=*/false);
   EXPECT_TRUE(cache.is_vm_stale(vm));

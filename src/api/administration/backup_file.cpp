@@ -5,6 +5,7 @@
 
 #include "api/timestamp.h"
 #include "base/hash.h"
+#include "io/thread_task_runner.h"
 
 namespace blocknat::api {
 namespace {
@@ -36,7 +37,9 @@ Result<BackupHeader> read_verified_header(std::string_view bytes) {
 }  // namespace
 
 std::string encode_backup(const ClusterState& state, std::int64_t current_unix_ms) {
-  const std::string snapshot = state.encode_snapshot(StateScope::Full);
+  ParallelRunner runner;
+  const std::string snapshot =
+      state.encode_snapshot(StateScope::Full, /*includes_release_order=*/false, runner);
   const BackupHeader header{current_unix_ms, hash_bytes(snapshot, current_unix_ms)};
   std::string bytes(kSignature);
   bytes.append(reinterpret_cast<const char*>(&header), sizeof(header)).append(snapshot);
@@ -51,7 +54,9 @@ Status verify_backup_checksum(std::string_view bytes) {
 Result<Backup> decode_backup(std::string_view bytes) {
   BLOCKNAT_ASSIGN_OR_RETURN(header, read_verified_header(bytes));
   const std::string_view snapshot = bytes.substr(kSnapshotOffset);
-  BLOCKNAT_ASSIGN_OR_RETURN(state, ClusterState::decode_snapshot(snapshot, StateScope::Full));
+  ParallelRunner runner;
+  BLOCKNAT_ASSIGN_OR_RETURN(state,
+                            ClusterState::decode_snapshot(snapshot, StateScope::Full, runner));
   return Backup{header.created_unix_ms, std::move(state)};
 }
 

@@ -67,6 +67,9 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
   }
 
   Router& get_router() override { return router_; }
+  void collect_slow_metrics(MetricsWriter& writer, std::function<void()> finish) override {
+    collect_gateway_metrics(context_, writer, std::move(finish));
+  }
   void collect_metrics(MetricsWriter& writer) override {
     collect_cluster_metrics(context_, writer);
     writer.add_counter("blocknat_history_write_failures_total",

@@ -25,6 +25,8 @@ class ApiServer {
   /// For routes that other components serve.
   virtual Router& get_router() = 0;
   virtual void collect_metrics(MetricsWriter& writer) = 0;
+  /// See MonitoringHandlers::collect_slow_metrics.
+  virtual void collect_slow_metrics(MetricsWriter& writer, std::function<void()> finish) = 0;
 };
 
 }  // namespace blocknat::api

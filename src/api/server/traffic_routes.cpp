@@ -134,9 +134,8 @@ json::array encode_flows(VmScope& scope, const AgentResponses& result, std::size
   return flows;
 }
 
-void list_flows(ApiContext& context, const Request& request, const Responder& respond) {
-  const std::size_t limit = request.get_integer("limit", 200, 10'000);
-  VmScope selected = select_scope(context, request, count_live_flows);
+void query_flows(ApiContext& context, std::size_t limit, const Responder& respond,
+                 VmScope selected) {
   selected.filter.set_max_flows(
       std::min(limit, kMaxFetchedFlows / std::max<std::size_t>(selected.hosts.size(), 1)));
   query_scope(context, std::move(selected), respond,
@@ -159,6 +158,24 @@ void list_flows(ApiContext& context, const Request& request, const Responder& re
               });
 }
 
+void list_flows(ApiContext& context, const Request& request, const Responder& respond) {
+  const std::size_t limit = request.get_integer("limit", 200, 10'000);
+  select_scope(context, request, count_live_flows,
+               std::bind_front(query_flows, std::ref(context), limit, respond));
+}
+
+void query_top_users(ApiContext& context, std::size_t limit, UsageMetric get_metric,
+                     const Responder& respond, VmScope selected) {
+  selected.filter.set_max_destinations(limit);
+  query_scope(
+      context, std::move(selected), respond,
+      [&context, limit, get_metric](VmScope& scope, const AgentResponses& result) -> json::object {
+        return {{"vms", encode_top_vms(context, scope, result, get_metric, limit)},
+                {"destinations", encode_destinations(scope, result, limit)},
+                {"warnings", describe_unanswered_hosts(context.get_resources(), result)}};
+      });
+}
+
 void list_top_users(ApiContext& context, const Request& request, const Responder& respond) {
   const std::size_t limit = request.get_integer("limit", 10, kMaxQueriedHosts);
   const std::string sort = request.get_text("sort");
@@ -169,15 +186,8 @@ void list_top_users(ApiContext& context, const Request& request, const Responder
   const UsageMetric get_metric = sort == "refused" ? rank_refusals
                                  : sort == "bytes" ? count_bytes
                                                    : count_ports;
-  VmScope selected = select_scope(context, request, get_metric);
-  selected.filter.set_max_destinations(limit);
-  query_scope(
-      context, std::move(selected), respond,
-      [&context, limit, get_metric](VmScope& scope, const AgentResponses& result) -> json::object {
-        return {{"vms", encode_top_vms(context, scope, result, get_metric, limit)},
-                {"destinations", encode_destinations(scope, result, limit)},
-                {"warnings", describe_unanswered_hosts(context.get_resources(), result)}};
-      });
+  select_scope(context, request, get_metric,
+               std::bind_front(query_top_users, std::ref(context), limit, get_metric, respond));
 }
 
 json::array encode_findings(const DiagnosisInput& input) {
@@ -211,7 +221,8 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
           context.control_plane.get_host_status(HostId(vm.host_uid())).is_connected,
       .do_new_addresses_need_probation = context.get_leases().do_new_addresses_need_probation()};
   request.parameters["vm"] = vm.name();
-  VmScope selected = select_scope(context, request, count_ports);
+  VmScope selected;
+  select_scope(context, request, count_ports, [&](VmScope scope) { selected = std::move(scope); });
   selected.filter.set_max_destinations(kDestinationCount);
   query_scope(context, std::move(selected), respond,
               [input = std::move(input)](VmScope& scope,

@@ -37,8 +37,9 @@ struct VmScope {
 using UsageMetric = std::uint64_t (*)(const proto::VmUsage&);
 
 /// Applies the request's `vm`, `gateway` and `host` filters, and ranks the VMs by `get_metric`.
-/// May throw ApiError.
-VmScope select_scope(ApiContext& context, const Request& request, UsageMetric get_metric);
+/// May throw ApiError. `handle_scope` runs within this call if the request names a VM.
+void select_scope(ApiContext& context, const Request& request, UsageMetric get_metric,
+                  std::function<void(VmScope)> handle_scope);
 
 /// Queries the hosts of `scope`, refreshes its counters, and responds with `encode_result`'s body.
 void query_scope(ApiContext& context, VmScope scope, const Responder& respond,

@@ -80,16 +80,26 @@ void collect_pool_metrics(ApiContext& context, const proto::Gateway& gateway,
                    labels);
 }
 
-void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,
-                             const MetricsWriter::Labels& labels, MetricsWriter& writer) {
+/// By the gateway's UID.
+using LiveFlowCounts = boost::unordered_flat_map<std::uint32_t, std::uint64_t>;
+
+void count_live_flows(ApiContext& context, const proto::Host& host, LiveFlowCounts& counts) {
   const ResourceSet& resources = context.get_resources();
   const MonotonicTime current_time = get_monotonic_time();
-  std::uint64_t live_flow_count = 0;
-  for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(gateway.uid())) {
-    live_flow_count +=
-        context.usage_cache.get_vm_usage(*resources.get_vms().find_by_uid(vm_uid), current_time)
-            .live_flows();
+  context.usage_cache.count_host(host.uid(), current_time);
+  for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(host.uid()))) {
+    counts[vm->gateway_uid()] += context.usage_cache.get_vm_usage(*vm, current_time).live_flows();
   }
+}
+
+/// A stale view would contradict the other controllers' series.
+bool is_current(const controller::ClusterStatus& cluster) {
+  return cluster.is_ready && !cluster.leader.empty();
+}
+
+void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,
+                             std::uint64_t live_flow_count, const MetricsWriter::Labels& labels,
+                             MetricsWriter& writer) {
   writer.add_gauge("blocknat_gateway_live_flows",
                    "Live flows of the gateway's VMs, as last reported.", live_flow_count, labels);
   const UsageCache::RefusalTotals& refusals =
@@ -110,21 +120,39 @@ void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,
 void collect_cluster_metrics(ApiContext& context, MetricsWriter& writer) {
   const controller::ClusterStatus cluster = context.control_plane.get_cluster_status();
   collect_control_plane_metrics(cluster, writer);
-  if (!cluster.is_ready || cluster.leader.empty()) {
-    return;  // A stale view would contradict the other controllers' series.
+  if (!is_current(cluster)) {
+    return;
   }
   collect_node_metrics(context, writer);
-  context.usage_cache.refresh_hosts(get_monotonic_time());
   const BlockCounts blocks = count_blocks(context.get_leases());
   for (const BlockState state : kBlockStates) {
     writer.add_gauge("blocknat_cluster_blocks", "Blocks of all gateways by state.", blocks[state],
                      {{"state", std::string(to_string(state))}});
   }
-  for (const proto::Gateway& gateway : context.get_resources().get_gateways()) {
+}
+
+void collect_gateway_metrics(ApiContext& context, MetricsWriter& writer,
+                             std::function<void()> finish) {
+  if (!is_current(context.control_plane.get_cluster_status())) {
+    finish();
+    return;
+  }
+  const auto live_flow_counts = std::make_shared<LiveFlowCounts>();
+  const auto count_host = [&context, live_flow_counts](const proto::Host& host) {
+    count_live_flows(context, host, *live_flow_counts);
+    return true;
+  };
+  const auto collect_gateway = [&context, &writer,
+                                live_flow_counts](const proto::Gateway& gateway) {
     const MetricsWriter::Labels labels{{"gateway", gateway.name()}, {"tenant", gateway.tenant()}};
     collect_pool_metrics(context, gateway, labels, writer);
-    collect_traffic_metrics(context, gateway, labels, writer);
-  }
+    collect_traffic_metrics(context, gateway, (*live_flow_counts)[gateway.uid()], labels, writer);
+    return true;
+  };
+  context.steps.visit_resources<proto::Host>(
+      "", count_host, [&context, collect_gateway, finish = std::move(finish)] {
+        context.steps.visit_resources<proto::Gateway>("", collect_gateway, finish);
+      });
 }
 
 }  // namespace blocknat::api

@@ -158,7 +158,8 @@ void Pool::count_excess(const Share& share, int delta) {
 }
 
 bool Pool::contains_address(Ipv4Address address) const {
-  return std::ranges::binary_search(addresses_, address);
+  return !addresses_.empty() && address >= addresses_.front() && address <= addresses_.back() &&
+         std::ranges::binary_search(addresses_, address);
 }
 
 std::optional<SharingContext> Pool::find_context(HostId host_id, VmId vm_id) const {

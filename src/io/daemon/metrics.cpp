@@ -11,19 +11,20 @@
 namespace blocknat {
 namespace {
 
-HttpResponse answer_monitoring_request(const MonitoringHandlers& handlers,
-                                       const HttpRequest& request) {
-  const std::string path = request.target.substr(0, request.target.find('?'));
-  if (request.method != "GET" && request.method != "HEAD") {
-    return {405, "text/plain", {{"allow", "GET, HEAD"}}, "method not allowed\n"};
-  }
-  if (path == "/metrics") {
-    MetricsWriter writer;
-    writer.add_gauge("blocknat_build_info", "Version of the running program.", 1,
-                     {{"version", get_version()}});
-    handlers.collect_metrics(writer);
-    return {200, "text/plain; version=0.0.4", {}, writer.serialize()};
-  }
+void answer_metrics_request(const MonitoringHandlers& handlers,
+                            const HttpServer::Responder& respond) {
+  const auto writer = std::make_shared<MetricsWriter>();
+  writer->add_gauge("blocknat_build_info", "Version of the running program.", 1,
+                    {{"version", get_version()}});
+  handlers.collect_metrics(*writer);
+  const auto send_metrics = [writer, respond] {
+    respond({200, "text/plain; version=0.0.4", {}, writer->serialize()});
+  };
+  handlers.collect_slow_metrics ? handlers.collect_slow_metrics(*writer, send_metrics)
+                                : send_metrics();
+}
+
+HttpResponse answer_other_request(const MonitoringHandlers& handlers, const std::string& path) {
   if (path == "/healthz" || path == "/readyz") {
     const Status status = path == "/readyz" ? handlers.check_ready() : Status{};
     return {
@@ -36,6 +37,18 @@ HttpResponse answer_monitoring_request(const MonitoringHandlers& handlers,
     return {.content_type = "text/plain", .body = handlers.list_leases()};
   }
   return {404, "text/plain", {}, "not found\n"};
+}
+
+void answer_monitoring_request(const MonitoringHandlers& handlers, const HttpRequest& request,
+                               const HttpServer::Responder& respond) {
+  const std::string path = request.target.substr(0, request.target.find('?'));
+  if (request.method != "GET" && request.method != "HEAD") {
+    respond({405, "text/plain", {{"allow", "GET, HEAD"}}, "method not allowed\n"});
+  } else if (path == "/metrics") {
+    answer_metrics_request(handlers, respond);
+  } else {
+    respond(answer_other_request(handlers, path));
+  }
 }
 
 }  // namespace
@@ -87,7 +100,7 @@ Result<std::unique_ptr<HttpServer>> start_monitoring_server(EventLoop& loop, End
   return HttpServer::listen(loop, {.endpoint = endpoint, .max_connection_count = 64},
                             [handlers = std::move(handlers)](const HttpRequest& request,
                                                              const HttpServer::Responder& respond) {
-                              respond(answer_monitoring_request(handlers, request));
+                              answer_monitoring_request(handlers, request, respond);
                             });
 }
 

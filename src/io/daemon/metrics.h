@@ -39,6 +39,8 @@ class MetricsWriter {
 struct MonitoringHandlers {
   /// Serves /metrics.
   std::function<void(MetricsWriter&)> collect_metrics;
+  /// May be empty. Follows `collect_metrics`, and calls its second argument once it is complete.
+  std::function<void(MetricsWriter&, std::function<void()>)> collect_slow_metrics;
   /// Serves /readyz: 200, or 503 with the error's message.
   std::function<Status()> check_ready;
   /// Serves /status as JSON. May be empty.
