@@ -1,20 +1,22 @@
 #pragma once
 
-// Translates a TCP or UDP packet whose record the prefetch stages have found, if it needs nothing
-// but a rewrite. The checks and the state changes are those of the general path. A function that
+// Translates a TCP or UDP packet whose record or port the prefetch stages have found, if it needs
+// nothing but a rewrite. The checks and the state changes are those of the general path. A function that
 // returns false leaves the packet to that.
 
+#include "agent/nat/flow_prefetch.h"
 #include "agent/nat/packet_rewrite.h"
 
 namespace blocknat::nat {
 
-/// Returns true if `packet` needs no ICMP error, reassembly, fragmentation or IP identification.
+/// Returns true if `vm` takes packets, and `packet` needs no ICMP error, reassembly, fragmentation or IP identification.
 template <flow::Direction PacketDirection>
 [[gnu::always_inline]] inline bool is_plain_packet(const HostServices& host,
-                                                   const flow::VmState& state, const Packet& packet,
+const Vm& vm, const Packet& packet,
                                                    const ParsedPacket& parsed) {
   const LinearPacket view(packet);
-  if (parsed.is_fragment) {
+  const flow::VmState& state = vm.get_tables().get_state();
+  if (parsed.is_fragment || !vm.has_guest() || !state.is_attached) {
     return false;
   }
   if constexpr (PacketDirection == flow::Direction::Inbound) {
@@ -33,28 +35,22 @@ template <flow::Direction PacketDirection>
   rewrite_packet<PacketDirection>(flow, packet, parsed, host.options.tunnel_mtu);
 }
 
+/// Requires is_plain_packet.
 template <flow::Direction PacketDirection, IpProtocol Protocol>
-[[gnu::noinline]] bool translate_known_packet(HostServices& host, const Vm& vm, flow::Flow& record,
-                                              Packet& packet, const ParsedPacket& parsed_packet) {
-  ParsedPacket parsed = parsed_packet;
-  parsed.protocol = Protocol;
-  flow::Context context{.view = &vm.get_tables().get_view(), .time_ns = host.get_time_ns()};
-  read_packet<PacketDirection>(context, packet, parsed);
-  if (!flow::track_known_packet<PacketDirection>(context, vm.get_tables().get_state(), record,
-                                                 Protocol == IpProtocol::Tcp)) {
-    return false;
-  }
-  forward_packet<PacketDirection>(host, vm, context.flow, packet, parsed);
-  return true;
-}
+bool translate_known_packet(HostServices& host, const Vm& vm, flow::Flow& record, Packet& packet,
+                            const ParsedPacket& parsed_packet);
 
+/// Translates an outbound packet that opens a flow on the port of `hint`, in the VM's only table.
+bool try_short_open(HostServices& host, const Vm& vm, const PortHint& hint, Packet& packet,
+                    const ParsedPacket& parsed);
+
+/// Translates a packet of the flow in `record`.
 template <flow::Direction PacketDirection>
 [[gnu::always_inline]] inline bool try_short_path(HostServices& host, const Vm& vm,
                                                   flow::Flow& record, Packet& packet,
                                                   const ParsedPacket& parsed_packet) {
   const flow::TableView& view = vm.get_tables().get_view();
-  if (!vm.has_guest() ||
-      !is_plain_packet<PacketDirection>(host, *view.state, packet, parsed_packet)) [[unlikely]] {
+  if (!is_plain_packet<PacketDirection>(host, vm, packet, parsed_packet)) [[unlikely]] {
     return false;
   }
   if (parsed_packet.kind != PacketKind::Tcp) {

@@ -184,7 +184,9 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
         if (lookup.vm == nullptr || !lookup.vm->has_guest()) [[unlikely]] {
           packet.translator->host_.counters.drops[DropReason::UnknownVm] += lookup.is_parsed();
         } else if (lookup.is_parsed()) {
-          new_flow_count += lookup.vm->translate_outbound(
+          const bool has_opened = lookup.hint != nullptr && new_flow_count < max_new_flow_count &&
+              try_short_open(packet.translator->host_, *lookup.vm, *lookup.hint, packet, lookup.parsed);
+          new_flow_count += has_opened || lookup.vm->translate_outbound(
               packet, lookup.parsed, new_flow_count >= max_new_flow_count, lookup.hint);
         } else {
           lookup.vm->record_parse_failure(lookup.status);
