@@ -76,7 +76,7 @@ struct Context {
 #ifndef __bpf__
   /// Of an ICMP echo's sequence number and payload. Kernel programs leave ICMP to the agent.
   uint32_t echo_digest;
-  /// A hint for open_flow: the result of find_first_probe, or 0.
+  /// A hint for open_flow: the first result of find_next_probe, or 0.
   uint32_t first_probe;
 #endif
 

@@ -4,6 +4,7 @@
 // the one before, so a caller runs it for a group of packets in turn, and their cache misses
 // overlap. The stages change nothing, and their result is only a hint.
 
+#include <array>
 #include <cstdint>
 
 #include "agent/flow/port_search.h"
@@ -24,6 +25,7 @@ struct FlowLookup {
 /// Stage 1.
 [[gnu::always_inline]] inline void prefetch_state(const flow::TableView& view) {
   __builtin_prefetch(view.state);
+  __builtin_prefetch(&view.state->live_count);
   __builtin_prefetch(view.state->traffic);
 }
 
@@ -91,7 +93,7 @@ struct PortHint {
   std::uint32_t first_probe;
 };
 
-/// The three stages of an outbound packet that probably opens a flow. They follow stage 2, in place
+/// The four stages of an outbound packet that probably opens a flow. They follow stage 2, in place
 /// of stage 3. `lookup.bucket` is not null.
 class NewFlowPrefetcher {
  public:
@@ -107,7 +109,6 @@ class NewFlowPrefetcher {
         lookup.table +
         flow::compute_destination_hash(key, state.hash_seed).get_bucket_index(lookup.bucket_count));
     __builtin_prefetch(&state.connection_interval_ns);
-    __builtin_prefetch(&state.live_count);
     for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
       __builtin_prefetch(&state.traffic[lane]);
     }
@@ -125,27 +126,72 @@ class NewFlowPrefetcher {
   }
 
   void prefetch_tuple() {
-    const flow::Context context = make_context();
-    flow::Key public_key{};
-    if (search_.window_size == 0) {
+    buckets_[0] = nullptr;
+    if (search_.window_size != 0) {
+      hint_.first_probe = prefetch_next_tuple(0, buckets_, tag_);
+    }
+  }
+
+  /// Prefetches the record that the tuple gets. If it probably has one already, the search will
+  /// continue, so the next tuples follow.
+  void prefetch_record() const {
+    if (buckets_[0] == nullptr) {
       return;
     }
-    hint_.first_probe = flow::find_first_probe(context, *view_->state, search_, public_key);
-    if (hint_.first_probe == flow::kMaxProbeCount) {
-      return;
+    for (const flow::Bucket* const bucket : buckets_) {
+      if (prefetch_first_record(*bucket, tag_, tag_)) {
+        prefetch_further_tuples();
+        return;
+      }
     }
-    const flow::KeyHash hash = flow::compute_hash(public_key, view_->state->hash_seed);
-    const std::uint32_t table = context.tables.current_table;
-    const flow::Bucket& bucket = *flow::find_bucket(context, table, hash);
-    __builtin_prefetch(bucket.tags);
-    __builtin_prefetch(flow::find_bucket(context, table, hash, 1));
-    __builtin_prefetch(&bucket.flows[hash.get_tag() % flow::kFlowsPerBucket]);
-    __builtin_prefetch(&bucket.flows[(hash.get_tag() + 1) % flow::kFlowsPerBucket]);
+    if (!prefetch_first_record(*buckets_[0], 0, tag_)) {
+      prefetch_first_record(*buckets_[1], 0, tag_);
+    }
   }
 
   const PortHint& get_hint() const { return hint_; }
 
  private:
+  using BucketPair = std::array<const flow::Bucket*, 2>;
+
+  /// Returns false if no record of `bucket` has `tag`.
+  static bool prefetch_first_record(const flow::Bucket& bucket, std::uint32_t tag,
+                                    std::uint32_t start) {
+    const std::uint32_t steps = flow::match_record_steps(bucket, tag, start);
+    if (steps != 0) {
+      __builtin_prefetch(&bucket.flows[(start + __builtin_ctz(steps)) % flow::kFlowsPerBucket]);
+    }
+    return steps != 0;
+  }
+
+  /// Returns the result of flow::find_next_probe. If that has a tuple, it prefetches and sets the
+  /// tuple's `buckets`, and sets its `tag`.
+  std::uint32_t prefetch_next_tuple(std::uint32_t probe, BucketPair& buckets,
+                                    std::uint32_t& tag) const {
+    const flow::Context context = make_context();
+    flow::Key public_key{};
+    probe = flow::find_next_probe(context, *view_->state, search_, probe, public_key);
+    if (probe < flow::kMaxProbeCount) {
+      const flow::KeyHash hash = flow::compute_hash(public_key, view_->state->hash_seed);
+      tag = hash.get_tag();
+      for (const std::uint32_t choice : {0U, 1U}) {
+        buckets[choice] = flow::find_bucket(context, context.tables.current_table, hash, choice);
+        __builtin_prefetch(buckets[choice]);
+      }
+    }
+    return probe;
+  }
+
+  void prefetch_further_tuples() const {
+    constexpr int kTupleCount = 2;
+    BucketPair buckets{};
+    std::uint32_t tag = 0;
+    std::uint32_t probe = hint_.first_probe;
+    for (int count = 0; count < kTupleCount; ++count) {
+      probe = prefetch_next_tuple(probe + 1, buckets, tag);
+    }
+  }
+
   [[gnu::always_inline]] flow::Context make_context() const {
     return {.view = view_,
             .key = key_,
@@ -157,6 +203,9 @@ class NewFlowPrefetcher {
   flow::Key key_;
   PortHint hint_;
   flow::PortSearch search_;
+  /// Of the first tuple. The first bucket is null if there is none.
+  BucketPair buckets_;
+  std::uint32_t tag_;
 };
 
 }  // namespace blocknat::nat

@@ -167,6 +167,7 @@ bool FlowTables::move_flows() {
   const std::uint32_t end =
       std::min(next_moved_bucket_ + kMovedBucketsPerSlice, tables.previous_bucket_count);
   for (; next_moved_bucket_ < end; ++next_moved_bucket_) {
+    prefetch_moves(buckets.subspan(next_moved_bucket_));
     inherit_identification_counts(buckets, next_moved_bucket_, get_current_buckets());
     visit_used_records(buckets[next_moved_bucket_], [&](std::uint32_t index) {
       has_unmoved_flow_ |=
@@ -185,6 +186,37 @@ bool FlowTables::move_flows() {
     view_.tables[table] = nullptr;
   }
   return !reverse_overfull_shrink();
+}
+
+void FlowTables::prefetch_moves(std::span<const flow::Bucket> buckets) const {
+  if (buckets.size() < 4) {
+    return;
+  }
+  __builtin_prefetch(buckets[3].tags);
+  visit_used_records(buckets[2],
+                     [&](std::uint32_t index) { __builtin_prefetch(&buckets[2].flows[index]); });
+  const flow::Context context = make_context();
+  visit_used_records(buckets[1], [&](std::uint32_t index) {
+    const flow::Flow& record = buckets[1].flows[index];
+    prefetch_indexes(context, 0, record);
+    prefetch_indexes(context, 1, record);
+    const flow::KeyHash hash =
+        flow::compute_hash(record.get_key(flow::Direction::Inbound), get_state().hash_seed);
+    const flow::Bucket& bucket = *flow::find_bucket(context, context.tables.current_table, hash);
+    __builtin_prefetch(bucket.tags);
+    __builtin_prefetch(&bucket.flows[hash.get_tag() % flow::kFlowsPerBucket]);
+    __builtin_prefetch(flow::find_bucket(context, context.tables.current_table, hash, 1));
+  });
+}
+
+void FlowTables::prefetch_indexes(const flow::Context& context, std::uint32_t table,
+                                  const flow::Flow& record) {
+  const std::uint64_t seed = context.view->state->hash_seed;
+  const flow::Key key = record.get_key(flow::Direction::Outbound);
+  __builtin_prefetch(flow::find_bucket(context, table, flow::compute_destination_hash(key, seed)));
+  const flow::Bucket& bucket = *flow::find_bucket(context, table, flow::compute_hash(key, seed));
+  __builtin_prefetch(bucket.private_entries);
+  __builtin_prefetch(bucket.private_entries + flow::kPrivateEntriesPerLine);
 }
 
 /// Packets use the old record until it is freed, which fails if one has changed it since the copy.

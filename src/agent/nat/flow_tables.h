@@ -60,6 +60,10 @@ class FlowTables {
   /// live flow. Fails if the record has changed.
   static bool erase_flow(flow::Context& context, flow::Slot slot);
 
+  /// Prefetches the destination group and the private index entry of `record` in `table`.
+  static void prefetch_indexes(const flow::Context& context, std::uint32_t table,
+                               const flow::Flow& record);
+
   /// Frees both tables, and makes the VmState unused.
   void destroy_tables();
 
@@ -68,6 +72,8 @@ class FlowTables {
   void switch_tables(std::uint32_t bucket_count);
   /// Returns true if it has made the previous, larger table current again.
   bool reverse_overfull_shrink();
+  /// Prefetches, in stages, for the buckets of the previous table after the first of `buckets`.
+  void prefetch_moves(std::span<const flow::Bucket> buckets) const;
   bool move_flow(flow::Slot slot);
   /// Removes the copy that an unfinished move has made. Fails if a writer has claimed it.
   bool erase_copy(flow::Slot slot);

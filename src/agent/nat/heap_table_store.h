@@ -29,20 +29,21 @@ class HeapTableStore : public TableStore {
 
   Result<flow::Bucket*> create_table(VmIndex vm_index, std::uint32_t table,
                                      std::uint32_t bucket_count) override {
-    return (vms_[vm_index].tables[table] = Table(bucket_count, get_memory())).data();
+    return (vms_[vm_index].tables[table] = Table(bucket_count, get_arena())).data();
   }
   flow::Bucket* find_table(VmIndex vm_index, std::uint32_t table) override {
     return vms_[vm_index].tables[table].data();
   }
   void destroy_table(VmIndex vm_index, std::uint32_t table) override {
-    vms_[vm_index].tables[table] = Table(get_memory());
+    vms_[vm_index].tables[table] = Table(get_arena());
   }
+  std::pmr::memory_resource* get_memory() const override { return get_arena(); }
   bool is_shared() const override { return is_shared_; }
 
  private:
   using Table = std::pmr::vector<flow::Bucket>;
 
-  static std::pmr::memory_resource* get_memory() {
+  static std::pmr::memory_resource* get_arena() {
 #if __has_feature(address_sanitizer)
     return std::pmr::new_delete_resource();
 #else
@@ -52,11 +53,11 @@ class HeapTableStore : public TableStore {
 
   struct VmMemory {
     flow::VmState state{};
-    Table tables[2] = {Table(get_memory()), Table(get_memory())};
+    Table tables[2] = {Table(get_arena()), Table(get_arena())};
   };
 
   bool is_shared_ = false;
-  std::pmr::map<VmIndex, VmMemory> vms_{get_memory()};
+  std::pmr::map<VmIndex, VmMemory> vms_{get_arena()};
 };
 
 }  // namespace blocknat::nat

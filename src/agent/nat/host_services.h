@@ -43,6 +43,13 @@ struct HostServices {
     const std::int64_t remaining = std::max<std::int64_t>(limit - used_by_others, 0);
     return attached_vm_count > 1 ? (remaining * 8 + 8) / 9 : remaining;
   }
+  /// Returns at least `live_flow_count`. Far below `max_flows` it is constant, so that one VM's new
+  /// flows do not change the limits of all others.
+  std::int64_t get_assumed_flow_count() const {
+    constexpr std::uint32_t kMinLargeLimit = 1 << 20;
+    return std::max<std::int64_t>(live_flow_count,
+                                  options.max_flows < kMinLargeLimit ? 0 : options.max_flows / 16);
+  }
   void count_drop(DropReason reason) { ++counters.drops[reason]; }
   /// Parses `packet`, removes its padding, and counts a failure.
   [[gnu::always_inline]] ParseStatus parse_packet(Packet& packet, ParsedPacket& parsed) {
@@ -77,7 +84,8 @@ struct HostServices {
   std::int64_t live_flow_count = 0;
   std::int64_t bucket_count = 0;
   std::uint32_t attached_vm_count = 0;
-  /// `live_flow_count` or `attached_vm_count` has changed since every VM's flow limit was updated.
+  /// get_assumed_flow_count() or `attached_vm_count` has changed since every VM's flow limit was
+  /// updated.
   bool are_flow_limits_stale = false;
   Reassembler outbound_fragments{4 << 20, 2s};
   Reassembler inbound_fragments{4 << 20, 2s, ChecksumPolicy::Require};

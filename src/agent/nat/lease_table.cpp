@@ -27,6 +27,11 @@ void Lease::record_port_loss(Duration duration, MonotonicTime current_time) {
   }
 }
 
+Vm* LeaseTable::find_slice_owner(LeaseId lease_id, std::uint16_t port) const {
+  const Lease* const lease = find_lease(lease_id);
+  return lease != nullptr ? lease->find_owner(port) : nullptr;
+}
+
 void LeaseTable::update_lease(Lease& lease, const LeaseConfig& config) {
   if (config.state == LeaseState::Withdrawn) {
     withdraw_lease(config.id);
@@ -58,7 +63,7 @@ void LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gatew
       may_lack_holds &= other->is_in_probation();
     }
   }
-  Lease& lease = *(leases_[config.id].lease = std::make_unique<Lease>());
+  Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
   lease.config = config;
   lease.stream_reuse_delay = gateway.stream_reuse_delay;
   lease.reuse_delay = gateway.reuse_delay;
@@ -73,6 +78,7 @@ void LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gatew
     lease.restart_probation(host_.outages);
   }
   leases_by_block_.emplace(Endpoint{config.address, config.first_port}, &lease);
+  addresses_.insert(config.address);
   unowned_ids_.push_back(config.id);
   host_.request_timeout(host_.current_time);
   for (Vm* const vm : vms) {
@@ -153,7 +159,7 @@ void LeaseTable::remove_owner(Vm& vm) {
 }
 
 void LeaseTable::publish_owners(const Lease& lease) {
-  leases_.at(lease.config.id).only_owner = lease.owners.size() == 1 ? lease.owners[0].vm : nullptr;
+  only_owners_.set_owner(lease.config.id, lease.owners.size() == 1 ? lease.owners[0].vm : nullptr);
   boost::container::small_vector<VmIndex, 8> indexes;
   for (const Lease::Owner& owner : lease.owners) {
     indexes.push_back(owner.vm->get_index());
@@ -256,6 +262,7 @@ bool LeaseTable::release_if_idle(LeaseId lease_id) {
   for (const Lease::Owner& owner : lease.owners) {
     owner.vm->remove_range(lease_id);
   }
+  only_owners_.set_owner(lease_id, nullptr);
   host_.store.set_lease_owners(lease_id, {});
   released_leases_.push_back({lease_id, lease.is_in_probation() || lease.has_unowned_stray});
   host_.has_control_update = true;
@@ -268,6 +275,7 @@ bool LeaseTable::release_if_idle(LeaseId lease_id) {
   if (const auto other = leases_by_block_.lower_bound({address, 0});
       other == leases_by_block_.end() || other->first.address != address) {
     host_.outages.forget_address(address);
+    addresses_.erase(address);
   }
   return true;
 }
@@ -288,15 +296,6 @@ std::vector<LeaseConfig> LeaseTable::list_leases() const {
     configs.push_back(lease->config);
   }
   return configs;
-}
-
-std::vector<Ipv4Address> LeaseTable::list_addresses() const {
-  std::vector<Ipv4Address> addresses;
-  for (auto entry = leases_by_block_.begin(); entry != leases_by_block_.end();
-       entry = leases_by_block_.upper_bound({addresses.back(), UINT16_MAX})) {
-    addresses.push_back(entry->first.address);
-  }
-  return addresses;
 }
 
 }  // namespace blocknat::nat

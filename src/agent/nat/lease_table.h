@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <memory>
@@ -10,6 +11,7 @@
 
 #include "agent/nat/host_services.h"
 #include "agent/nat/lease.h"
+#include "agent/nat/lease_owner_index.h"
 
 namespace blocknat::nat {
 
@@ -20,16 +22,13 @@ class LeaseTable {
 
   const Lease* find_lease(LeaseId lease_id) const {
     const auto entry = leases_.find(lease_id);
-    return entry != leases_.end() ? entry->second.lease.get() : nullptr;
+    return entry != leases_.end() ? entry->second.get() : nullptr;
   }
+  void prefetch_owner(LeaseId lease_id) const { only_owners_.prefetch_owner(lease_id); }
   /// Returns the VM that most likely has the flows of `port` under the lease, or null.
-  Vm* find_owner(LeaseId lease_id, std::uint16_t port) const {
-    const auto entry = leases_.find(lease_id);
-    if (entry == leases_.end()) {
-      return nullptr;
-    }
-    return entry->second.only_owner != nullptr ? entry->second.only_owner
-                                               : entry->second.lease->find_owner(port);
+  [[gnu::always_inline]] Vm* find_owner(LeaseId lease_id, std::uint16_t port) const {
+    Vm* const vm = only_owners_.find_owner(lease_id);
+    return vm != nullptr ? vm : find_slice_owner(lease_id, port);
   }
   /// Adds or updates a lease. A new one gives ports to those of `vms` that it names.
   void add_lease(const LeaseConfig& config, const GatewayConfig& gateway, std::span<Vm* const> vms);
@@ -61,20 +60,15 @@ class LeaseTable {
   std::vector<ReleasedLease> take_released_leases() { return std::exchange(released_leases_, {}); }
 
   std::vector<LeaseConfig> list_leases() const;
-  std::vector<Ipv4Address> list_addresses() const;
+  std::vector<Ipv4Address> list_addresses() const { return {addresses_.begin(), addresses_.end()}; }
   bool has_overlapping_lease(Endpoint first_endpoint, std::uint32_t port_count) const {
     return !list_overlapping_leases(first_endpoint, port_count).empty();
   }
 
  private:
-  struct Entry {
-    std::unique_ptr<Lease> lease;
-    /// Null unless the lease has exactly one. It saves an inbound packet a cache miss.
-    Vm* only_owner = nullptr;
-  };
-
+  Vm* find_slice_owner(LeaseId lease_id, std::uint16_t port) const;
   Lease* find_mutable_lease(LeaseId lease_id) { return const_cast<Lease*>(find_lease(lease_id)); }
-  Lease& get_lease(LeaseId lease_id) { return *leases_.at(lease_id).lease; }
+  Lease& get_lease(LeaseId lease_id) { return *leases_.at(lease_id); }
   std::vector<Lease*> list_overlapping_leases(Endpoint first_endpoint,
                                               std::uint32_t port_count) const;
   void update_lease(Lease& lease, const LeaseConfig& config);
@@ -82,9 +76,13 @@ class LeaseTable {
   void publish_owners(const Lease& lease);
 
   HostServices& host_;
-  boost::unordered_flat_map<LeaseId, Entry> leases_;
+  /// The leases that have exactly one owner.
+  LeaseOwnerIndex only_owners_{host_.store.get_memory()};
+  boost::unordered_flat_map<LeaseId, std::unique_ptr<Lease>> leases_;
   /// By address and first port.
   std::multimap<Endpoint, Lease*> leases_by_block_;
+  /// The addresses of those leases.
+  boost::container::flat_set<Ipv4Address> addresses_;
   std::vector<LeaseId> unowned_ids_;
   std::vector<ReleasedLease> released_leases_;
 };

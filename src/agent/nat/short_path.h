@@ -1,18 +1,19 @@
 #pragma once
 
 // Translates a TCP or UDP packet whose record or port the prefetch stages have found, if it needs
-// nothing but a rewrite. The checks and the state changes are those of the general path. A function that
-// returns false leaves the packet to that.
+// nothing but a rewrite. The checks and the state changes are those of the general path. A function
+// that returns false leaves the packet to that.
 
 #include "agent/nat/flow_prefetch.h"
 #include "agent/nat/packet_rewrite.h"
 
 namespace blocknat::nat {
 
-/// Returns true if `vm` takes packets, and `packet` needs no ICMP error, reassembly, fragmentation or IP identification.
+/// Returns true if `vm` takes packets, and `packet` needs no ICMP error, reassembly, fragmentation
+/// or IP identification.
 template <flow::Direction PacketDirection>
-[[gnu::always_inline]] inline bool is_plain_packet(const HostServices& host,
-const Vm& vm, const Packet& packet,
+[[gnu::always_inline]] inline bool is_plain_packet(const HostServices& host, const Vm& vm,
+                                                   const Packet& packet,
                                                    const ParsedPacket& parsed) {
   const LinearPacket view(packet);
   const flow::VmState& state = vm.get_tables().get_state();

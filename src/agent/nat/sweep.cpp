@@ -77,15 +77,6 @@ std::int32_t get_lifetime_ms(const flow::VmState& vm, IpProtocol protocol, FlowS
   }
 }
 
-void prefetch_erasure(const flow::Context& context, std::uint32_t table, const flow::Flow& record) {
-  const std::uint64_t seed = context.view->state->hash_seed;
-  const flow::Key key = record.get_key(flow::Direction::Outbound);
-  __builtin_prefetch(flow::find_bucket(context, table, flow::compute_destination_hash(key, seed)));
-  const flow::Bucket& bucket = *flow::find_bucket(context, table, flow::compute_hash(key, seed));
-  __builtin_prefetch(bucket.private_entries);
-  __builtin_prefetch(bucket.private_entries + flow::kPrivateEntriesPerLine);
-}
-
 }  // namespace
 
 void Sweep::start_sweep() {
@@ -195,7 +186,7 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
       if (range == nullptr || !(record.protocol == IpProtocol::Tcp
                                     ? count_unchanged_record<true>(record, *range, state)
                                     : count_unchanged_record<false>(record, *range, state))) {
-        prefetch_erasure(context, table, record);
+        FlowTables::prefetch_indexes(context, table, record);
         deferred_slots.push_back(
             flow::make_slot(table, bucket_index * flow::kFlowsPerBucket + index));
       }

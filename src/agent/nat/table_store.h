@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory_resource>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,8 @@ class TableStore {
   /// Frees the table if it exists, or cancels its creation. Its number may be reused at once.
   virtual void destroy_table(VmIndex vm_index, std::uint32_t table) = 0;
 
+  /// Returns the memory for the Translator's own objects that packets use.
+  virtual std::pmr::memory_resource* get_memory() const { return std::pmr::new_delete_resource(); }
   /// Returns false if nobody but the Translator uses the memory, which makes it faster.
   virtual bool is_shared() const { return true; }
   /// Tells kernel programs in which VMs' tables to search for the lease's inbound packets. An empty

@@ -77,14 +77,17 @@ template <flow::Direction PacketDirection>
   for (NewFlowPrefetcher& prefetcher : std::span(prefetchers, new_flow_count)) {
     prefetcher.prefetch_tuple();
   }
+  for (const NewFlowPrefetcher& prefetcher : std::span(prefetchers, new_flow_count)) {
+    prefetcher.prefetch_record();
+  }
 }
 
-/// For each packet, calls `get_host` and `find_vm`, and later `translate` unless the short path has
-/// translated it.
+/// For each packet, calls `get_host`, `prefetch_vm` and `find_vm`, and later `translate` unless the
+/// short path has translated it.
 template <flow::Direction PacketDirection>
 [[gnu::always_inline]] inline void process_batch(std::span<Packet> packets,
                                                  MonotonicTime current_time, auto get_host,
-                                                 auto find_vm, auto translate) {
+                                                 auto prefetch_vm, auto find_vm, auto translate) {
   std::array<Lookup, kGroupSize> storage;
   std::array<NewFlowPrefetcher, kGroupSize> prefetchers;
   while (!packets.empty()) {
@@ -95,6 +98,9 @@ template <flow::Direction PacketDirection>
       packet->should_forward = false;
       packet->was_fragmented = false;
       lookup.status = host.parse_packet(*packet, lookup.parsed);
+      prefetch_vm(*packet++);
+    }
+    for (const Packet* packet = packets.data(); Lookup & lookup : lookups) {
       lookup.vm = find_vm(*packet++, lookup);
       __builtin_prefetch(lookup.vm);
     }
@@ -177,6 +183,7 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
   process_batch<kOutbound>(
       packets, current_time,
       [](const Packet& packet) -> HostServices& { return packet.translator->host_; },
+      [](const Packet& packet) { packet.translator->vms_.prefetch_vm(packet.vm_index); },
       [](const Packet& packet, const Lookup& /*lookup*/) {
         return packet.translator->vms_.find_vm(packet.vm_index);
       },
@@ -185,9 +192,11 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
           packet.translator->host_.counters.drops[DropReason::UnknownVm] += lookup.is_parsed();
         } else if (lookup.is_parsed()) {
           const bool has_opened = lookup.hint != nullptr && new_flow_count < max_new_flow_count &&
-              try_short_open(packet.translator->host_, *lookup.vm, *lookup.hint, packet, lookup.parsed);
+                                  try_short_open(packet.translator->host_, *lookup.vm, *lookup.hint,
+                                                 packet, lookup.parsed);
           new_flow_count += has_opened || lookup.vm->translate_outbound(
-              packet, lookup.parsed, new_flow_count >= max_new_flow_count, lookup.hint);
+                                              packet, lookup.parsed,
+                                              new_flow_count >= max_new_flow_count, lookup.hint);
         } else {
           lookup.vm->record_parse_failure(lookup.status);
           if (lookup.status == ParseStatus::UnsupportedProtocol) {
@@ -202,6 +211,7 @@ void translate_inbound(std::span<Packet> packets, MonotonicTime current_time) {
   process_batch<kInbound>(
       packets, current_time,
       [](const Packet& packet) -> HostServices& { return packet.translator->host_; },
+      [](const Packet& packet) { packet.translator->leases_.prefetch_owner(packet.lease_id); },
       [](const Packet& packet, const Lookup& lookup) {
         return lookup.is_parsed() ? packet.translator->leases_.find_owner(
                                         packet.lease_id, lookup.parsed.destination.port)

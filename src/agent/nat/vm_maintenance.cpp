@@ -199,8 +199,9 @@ void Vm::resize_table() {
 
 void Vm::update_live_count() {
   const std::int32_t live_count = flow::load_shared(get_state().live_count);
-  host_.are_flow_limits_stale |= live_count != live_count_;
+  const std::int64_t old_count = host_.get_assumed_flow_count();
   host_.live_flow_count += live_count - std::exchange(live_count_, live_count);
+  host_.are_flow_limits_stale |= host_.get_assumed_flow_count() != old_count;
 }
 
 void Vm::update_flow_limit() {
@@ -216,8 +217,10 @@ void Vm::update_flow_limit() {
   const std::int64_t limit = has_own_limit ? gateway_.max_flows_per_vm : share;
   // All VMs may open flows at once, so each gets an equal part of what is free, and signals when it
   // has used half of that.
-  const std::int64_t allowance = std::max<std::int64_t>(
-      (host_.options.max_flows - host_.live_flow_count) / std::max(host_.attached_vm_count, 1U), 1);
+  const std::int64_t allowance =
+      std::max<std::int64_t>((host_.options.max_flows - host_.get_assumed_flow_count()) /
+                                 std::max(host_.attached_vm_count, 1U),
+                             1);
   const bool is_partial = live_count_ + allowance < limit;
   const auto clamp_count = [](std::int64_t count) {
     return static_cast<std::int32_t>(std::min<std::int64_t>(count, INT32_MAX));

@@ -13,14 +13,16 @@ constexpr std::uint32_t kMaxCostPerTimeout = 512;
 }  // namespace
 
 VmRegistry::VmRegistry(HostServices& host, LeaseTable& leases)
-    : host_(host), leases_(leases), vms_(1) {
+    : host_(host), leases_(leases), vms_(1, host.store.get_memory()) {
   for (const VmIndex vm_index : host.store.list_vms()) {
     Vm& vm = insert_vm(vm_index, *host.store.find_state(vm_index));
     vms_by_id_[vm.get_id()] = &vm;
   }
 }
 
-VmRegistry::~VmRegistry() = default;
+VmRegistry::~VmRegistry() {
+  visit_all_vms([this](Vm& vm) { vms_.get_allocator().delete_object(&vm); });
+}
 
 Result<Vm*> VmRegistry::create_vm(VmId vm_id) {
   const auto free_index = std::find(vms_.begin() + 1, vms_.end(), nullptr) - vms_.begin();
@@ -38,7 +40,7 @@ void VmRegistry::handle_timeout() {
   const std::size_t first_index = next_vm_index_;
   for (std::size_t offset = 0; offset < vms_.size(); ++offset) {
     const std::size_t index = (first_index + offset) % vms_.size();
-    Vm* const vm = vms_[index].get();
+    Vm* const vm = vms_[index];
     if (vm == nullptr) {
       continue;
     }
@@ -64,7 +66,7 @@ Vm* VmRegistry::find_vm(VmId vm_id) const {
 
 Vm& VmRegistry::insert_vm(VmIndex vm_index, flow::VmState& state) {
   vms_.resize(std::max<std::size_t>(vms_.size(), vm_index + 1));
-  return *(vms_[vm_index] = std::make_unique<Vm>(host_, leases_, vm_index, state));
+  return *(vms_[vm_index] = vms_.get_allocator().new_object<Vm>(host_, leases_, vm_index, state));
 }
 
 void VmRegistry::destroy_vm(Vm& vm) {
@@ -78,7 +80,8 @@ void VmRegistry::destroy_vm(Vm& vm) {
   if (find_vm(vm.get_id()) == &vm) {
     vms_by_id_.erase(vm.get_id());
   }
-  vms_[vm.get_index()].reset();
+  vms_[vm.get_index()] = nullptr;
+  vms_.get_allocator().delete_object(&vm);
 }
 
 void VmRegistry::update_flow_limits() {

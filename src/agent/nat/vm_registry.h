@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <map>
-#include <memory>
+#include <memory_resource>
 #include <vector>
 
 #include "agent/nat/lease_table.h"
@@ -15,6 +15,8 @@ class VmRegistry {
  public:
   /// Adopts the VMs that an earlier agent has left in the table store.
   VmRegistry(HostServices& host, LeaseTable& leases);
+  VmRegistry(const VmRegistry&) = delete;
+  VmRegistry& operator=(const VmRegistry&) = delete;
   ~VmRegistry();
 
   /// Returns a VM without a guest, which replaces any other under `vm_id`. Fails if the store is
@@ -28,14 +30,17 @@ class VmRegistry {
   }
 
   Vm* find_vm(VmId vm_id) const;
-  Vm* find_vm(VmIndex vm_index) const {
-    return vm_index < vms_.size() ? vms_[vm_index].get() : nullptr;
+  Vm* find_vm(VmIndex vm_index) const { return vm_index < vms_.size() ? vms_[vm_index] : nullptr; }
+  void prefetch_vm(VmIndex vm_index) const {
+    if (vm_index < vms_.size()) {
+      __builtin_prefetch(static_cast<const void*>(&vms_[vm_index]));
+    }
   }
   /// Returns the newest VM of each ID.
   const std::map<VmId, Vm*>& get_current_vms() const { return vms_by_id_; }
   /// Also visits those that another VM has replaced.
   void visit_all_vms(const auto& visit) const {
-    for (const std::unique_ptr<Vm>& vm : vms_) {
+    for (Vm* const vm : vms_) {
       if (vm != nullptr) {
         visit(*vm);
       }
@@ -49,8 +54,8 @@ class VmRegistry {
 
   HostServices& host_;
   LeaseTable& leases_;
-  /// By VmIndex.
-  std::vector<std::unique_ptr<Vm>> vms_;
+  /// By VmIndex. The VMs are owned, and in the same memory as the vector.
+  std::pmr::vector<Vm*> vms_;
   std::map<VmId, Vm*> vms_by_id_;
   std::function<void()> destruction_handler_;
   /// Where handle_timeout continues.
