@@ -42,6 +42,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Host rules](decisions/host-policy.md): each VM takes the fastest path that applies the host's firewall and qdiscs.
 - [One forwarding decision](decisions/forwarding-decision.md): every packet path calls the same checks, and `Vm` is split by job.
 - [Kernel fast path](decisions/kernel-fast-path.md): tc programs forward TCP and UDP on hosts and borders.
+- [The cost of the kernel programs](decisions/kernel-packet-cost.md): cache misses dominate; caches and overlapped loads remove a part.
 - [Offloads in the tunnel](decisions/tunnel-offloads.md): UDP segments stay in the kernel, a veth pair merges TCP replies, and OVN can share the port.
 - [Opening flows in the kernel](decisions/kernel-flow-opening.md): a first packet does not visit the daemon.
 - [vhost-user guests](decisions/vhost-user.md): a separate process is a second fast path, and holds a TAP for each guest.

@@ -40,20 +40,20 @@ Status BpfMap::store_value(const void* key, const void* value) const {
   if (bpf_map_update_elem(get_descriptor(), key, value, BPF_ANY) != 0) {
     return make_system_error("cannot update a BPF map");
   }
-  report_change(key);
+  report_change(key, value);
   return {};
 }
 
 void BpfMap::erase_key(const void* key) const {
   bpf_map_delete_elem(get_descriptor(), key);
-  report_change(key);
+  report_change(key, nullptr);
 }
 
-void BpfMap::report_change(const void* key) const {
-  if (change_handler_) {
-    std::uint64_t value = 0;
-    std::memcpy(&value, key, key_size_);
-    change_handler_(value);
+void BpfMap::report_change(const void* key, const void* value) const {
+  for (const ChangeHandler& handler : change_handlers_) {
+    std::uint64_t key_number = 0;
+    std::memcpy(&key_number, key, key_size_);
+    handler(key_number, value);
   }
 }
 

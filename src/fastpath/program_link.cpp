@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/time.h"
+#include "fastpath/bpf/index_dispatch.h"
 #include "fastpath/bpf_object.h"
 #include "fastpath/clsact_filter.h"
 #include "fastpath/routes.h"
@@ -116,6 +117,18 @@ class TcxLink final : public ProgramLink {
   LinkTarget target_{};
 };
 
+/// Returns the object file of the dispatcher for `interface_index`.
+std::vector<std::uint8_t> make_index_dispatcher(std::uint32_t interface_index) {
+  using Word = std::array<std::uint8_t, sizeof interface_index>;
+  std::vector<std::uint8_t> file(std::begin(kIndexDispatchFile), std::end(kIndexDispatchFile));
+  std::span rest(file);
+  while (const auto match = std::ranges::search(rest, std::bit_cast<Word>(kIndexPlaceholder))) {
+    std::ranges::copy(std::bit_cast<Word>(interface_index), match.begin());
+    rest = {match.end(), rest.end()};
+  }
+  return file;
+}
+
 /// A tcx link with LinkTarget::checks_index. A second pin holds its dispatcher's program array. Its
 /// name starts with that of the link, so the detach_links of every release removes both.
 class IndexCheckingLink final : public ProgramLink {
@@ -129,9 +142,9 @@ class IndexCheckingLink final : public ProgramLink {
     if (array.is_valid()) {
       shared_descriptors["target_program"] = array.get();
     }
-    BLOCKNAT_ASSIGN_OR_RETURN(dispatcher,
-                              BpfObject::load(kIndexDispatchFile, {}, shared_descriptors));
-    dispatcher.get_array<std::uint64_t>("expected_index").front() = target.interface_index;
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        dispatcher,
+        BpfObject::load(make_index_dispatcher(target.interface_index), {}, shared_descriptors));
     dispatcher_ = std::move(dispatcher);
     BLOCKNAT_RETURN_IF_ERROR(
         dispatcher_.store_program("target_program", /*index=*/0, program_descriptor));

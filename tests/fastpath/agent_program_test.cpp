@@ -1,8 +1,10 @@
 // What the agent's programs must refuse by themselves, as when the daemon is paused.
 
 #include "agent/flow/shared_memory.h"
+#include "agent/flow/tcp_state_machine.h"
 #include "io/clock.h"
 #include "packet/build.h"
+#include "packet/checksum.h"
 #include "protocol/tunnel.h"
 #include "tests/fastpath/agent_under_test.h"
 #include "tests/support/recording_sink.h"
@@ -82,6 +84,52 @@ TEST_F(AgentProgramTest, MergedReplyReachesOnlyTheGuestForWhichItWasTranslated) 
   agent_->fast_path->refresh_vm(VmId(1));
   ASSERT_TRUE(forwards_reply(reply_));
   EXPECT_FALSE(deliver_reply());
+}
+
+// The program reads the first layout in place, and scans the others, which differ in one byte.
+TEST_F(AgentProgramTest, ReadsTheOptionsOfASynAsUserSpaceDoes) {
+  const Bytes usual_options{2, 4, 5, 180, 4, 2, 8, 10, 1, 2, 3, 4, 0, 0, 0, 0, 1, 3, 3, 7};
+  agent_.emplace(Backend::Kernel, nat::GatewayConfig{.id = GatewayId(1)});
+  AgentUnderTest reference(Backend::UserSpace, {.id = GatewayId(1)});
+  for (std::size_t index = 0; index <= usual_options.size(); ++index) {
+    Bytes options = usual_options;
+    if (index != 0) {
+      options[index - 1] ^= 1U;
+    }
+    const Endpoint client{kVmAddress, static_cast<std::uint16_t>(6000 + index)};
+    Bytes syn(sizeof(Ipv4Header) + sizeof(TcpHeader) + options.size());
+    build_tcp_packet(
+        syn, {.source = client, .destination = kServer, .flags = kTcpSyn, .options = options});
+    const auto send_syn = [&](AgentUnderTest& agent) {
+      agent.send_from_vm(0, syn);
+      const Bytes sent = agent.take_sent_packets().at(0).bytes;
+      EXPECT_TRUE(has_valid_checksums(sent));
+      const flow::Flow& flow = *agent.find_flow(0, client, kServer);
+      return std::tuple(Bytes(sent.end() - std::ssize(options), sent.end()), flow.vm_timestamp,
+                        flow::unpack_connection(flow).vm.window_scale);
+    };
+    EXPECT_EQ(send_syn(*agent_), send_syn(reference)) << "index=" << index;
+  }
+  EXPECT_EQ(agent_->count_backend_work().opened_flow_count, usual_options.size() + 1);
+}
+
+TEST_F(AgentProgramTest, CachedLeaseFollowsItsOwners) {
+  open_flow();
+  const BpfMap& lease_owners = agent_->get_maps().lease_owners;
+  const std::uint64_t key = reply_.lease_id.get_value();
+  const auto ports = agent_->get_maps().vm_ports.get_elements<VmPort>();
+  const auto find_index = [&](std::uint64_t vm_id) -> std::uint16_t {
+    return std::ranges::find(ports, vm_id, &VmPort::vm_id) - ports.begin();
+  };
+  const auto forwards_reply_with = [&](LeaseOwners owners) {
+    return lease_owners.store_value(&key, &owners) && forwards_reply(reply_);
+  };
+
+  EXPECT_FALSE(forwards_reply_with({{find_index(2)}}));
+  EXPECT_TRUE(forwards_reply_with({{find_index(2), find_index(1)}}));
+  EXPECT_TRUE(forwards_reply_with({{find_index(1)}}));
+  lease_owners.erase_key(&key);
+  EXPECT_FALSE(forwards_reply(reply_));
 }
 
 Bytes make_echo_datagram(Endpoint source, Endpoint destination,

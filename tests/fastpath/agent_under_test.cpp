@@ -103,17 +103,23 @@ void AgentUnderTest::send_from_vm(nat::VmIndex vm_index, Bytes packet) {
   }
 }
 
-void AgentUnderTest::set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server,
-                                  Duration age, IpProtocol protocol) {
+flow::Flow* AgentUnderTest::find_flow(nat::VmIndex vm_index, Endpoint client, Endpoint server,
+                                      IpProtocol protocol) {
   const nat::VmIndex index = translator_indexes_[vm_index];
   const flow::TableView view{store_.find_state(index),
                              {store_.find_table(index, 0), store_.find_table(index, 1)}};
   flow::Context context{.view = &view,
                         .key = {client.address.get_value(), server.address.get_value(), client.port,
                                 server.port, protocol}};
-  if (flow::find_flow<flow::Direction::Outbound>(context, *view.state)) {
-    flow::find_record(context, context.slot)->control.time_ms =
-        to_milliseconds(get_monotonic_time().time_since_epoch() - age);
+  return flow::find_flow<flow::Direction::Outbound>(context, *view.state)
+             ? flow::find_record(context, context.slot)
+             : nullptr;
+}
+
+void AgentUnderTest::set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server,
+                                  Duration age, IpProtocol protocol) {
+  if (flow::Flow* record = find_flow(vm_index, client, server, protocol)) {
+    record->control.time_ms = to_milliseconds(get_monotonic_time().time_since_epoch() - age);
   }
 }
 

@@ -62,6 +62,9 @@ class AgentUnderTest final : private nat::TranslatorSink {
   std::vector<SentPacket> take_sent_packets() { return std::exchange(sent_packets_, {}); }
   /// Does the Translator's work that is due, and finishes the changes of tables.
   void run_timers();
+  /// Returns null if the flow does not exist.
+  flow::Flow* find_flow(nat::VmIndex vm_index, Endpoint client, Endpoint server,
+                        IpProtocol protocol = IpProtocol::Tcp);
   /// Makes the last packet of that flow `age` old, if the flow exists. `age` may be negative.
   void set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server, Duration age,
                     IpProtocol protocol = IpProtocol::Tcp);

@@ -4,6 +4,7 @@
 #include "fastpath/agent/external_path.h"
 #include "fastpath/agent/pinned_regions.h"
 #include "fastpath/bpf/host_watch.h"
+#include "fastpath/bpf/lookup_cache.h"
 
 namespace blocknat::fastpath {
 namespace {
@@ -40,6 +41,7 @@ Result<AgentMapSet> open_maps(
        define_hash<std::uint32_t, std::uint32_t>(2 * kMaxVmCount)},
       {"lease_owners", &AgentMapSet::lease_owners,
        define_hash<std::uint64_t, LeaseOwners>(kMaxLeaseCount)},
+      {"lookup_caches", &AgentMapSet::lookup_caches, define_array<LookupCaches>(1)},
       {"vm_states", &AgentMapSet::vm_states, define_array<flow::VmState>(kMaxVmCount)},
       {"vm_limits", &AgentMapSet::vm_limits, define_array<flow::VmLimits>(kMaxVmCount)},
       {"vm_tables",
@@ -65,6 +67,34 @@ Result<AgentMapSet> open_maps(
   return maps;
 }
 
+/// Copies each change of `map` to its cache. A process that is killed in between leaves what it
+/// would have left before the change.
+template <typename Value, std::uint32_t Size>
+void maintain_cache(BpfMap& map, const BpfMap& caches, LookupCache<Size> LookupCaches::* member,
+                    std::uint16_t (*get_cached_value)(const Value&)) {
+  // Release 0.2.0 does not maintain it, and may have run meanwhile. Each key is stored again.
+  for (std::uint64_t& word : (caches.get_elements<LookupCaches>().front().*member).words) {
+    flow::store_shared(word, 0);
+  }
+  map.add_change_handler([=](std::uint64_t key, const void* value) {
+    (caches.get_elements<LookupCaches>().front().*member)
+        .store_value(key,
+                     value != nullptr ? get_cached_value(*static_cast<const Value*>(value)) : 0);
+  });
+}
+
+void maintain_lookup_caches(AgentMapSet& maps) {
+  maintain_cache<bool>(maps.direct_addresses, maps.lookup_caches, &LookupCaches::direct_addresses,
+                       [](const bool& /*is_accepted*/) -> std::uint16_t { return 1; });
+  maintain_cache<std::uint32_t>(
+      maps.interface_owners, maps.lookup_caches, &LookupCaches::interface_owners,
+      [](const std::uint32_t& vm_index) -> std::uint16_t { return vm_index; });
+  maintain_cache<LeaseOwners>(maps.lease_owners, maps.lookup_caches, &LookupCaches::lease_owners,
+                              [](const LeaseOwners& owners) -> std::uint16_t {
+                                return owners.vm_indexes[1] == 0 ? owners.vm_indexes[0] : 0;
+                              });
+}
+
 }  // namespace
 
 Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
@@ -73,6 +103,7 @@ Result<AgentMapSet> AgentMapSet::open(const std::optional<PinDirectory>& pins) {
   });
   if (maps) {
     track_key_versions(*maps);
+    maintain_lookup_caches(*maps);
   }
   return maps;
 }

@@ -27,6 +27,7 @@ struct AgentMapSet {
   BpfMap host_watch;
   BpfMap interface_owners;
   BpfMap lease_owners;
+  BpfMap lookup_caches;
   BpfMap vm_states;
   BpfMap vm_limits;
   BpfMap vm_tables;

@@ -15,12 +15,13 @@ alignas(8) constexpr std::uint8_t kSteeringObjectFile[] = {
 
 void track_key_versions(AgentMapSet& maps) {
   ExternalPathState& state = get_external_state(maps.external_path);
-  const auto increase_version = [owner = maps.external_path](std::uint64_t key) {
+  const auto increase_version = [owner = maps.external_path](std::uint64_t key,
+                                                             const void* /*value*/) {
     flow::add_shared(get_external_state(owner).key_versions[get_key_version_index(key)], 1);
   };
   for (BpfMap* map : {&maps.borders, &maps.direct_addresses, &maps.interface_owners,
                       &maps.lease_owners, &maps.vm_tables}) {
-    map->set_change_handler(increase_version);
+    map->add_change_handler(increase_version);
   }
   // A predecessor may have been killed between a change and its version.
   for (std::uint32_t& version : state.key_versions) {

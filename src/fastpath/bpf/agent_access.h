@@ -5,11 +5,13 @@
 #include "agent/flow/forwarding.h"
 #include "fastpath/bpf/flow_access.h"
 #include "fastpath/bpf/frame.h"
+#include "fastpath/bpf/lookup_cache.h"
 #include "fastpath/bpf/program_settings.h"
 
 BLOCKNAT_SHARED_MAP(settings_map, uint32_t, blocknat::fastpath::AgentSettings);
 BLOCKNAT_BPF_MAP(program_settings, BPF_MAP_TYPE_ARRAY, blocknat::fastpath::ProgramSettings, 1,
                  BPF_F_MMAPABLE);
+BLOCKNAT_SHARED_MAP(lookup_caches, uint32_t, blocknat::fastpath::LookupCaches);
 // Keyed by underlay address.
 BLOCKNAT_SHARED_MAP(borders, uint32_t, bool);
 
@@ -38,6 +40,13 @@ inline int handle_failed_check(flow::PacketCheck check) {
 
 inline uint64_t read_clock() {
   return call_helper<BPF_FUNC_ktime_get_ns, uint64_t>();
+}
+
+/// Returns 0 if the caller must search the map that `cache` belongs to.
+template <uint32_t Size>
+uint16_t find_cached_value(LookupCache<Size> LookupCaches::* cache, uint64_t key) {
+  const LookupCaches* caches = find_element(lookup_caches, 0);
+  return caches != nullptr ? (caches->*cache).find_value(make_opaque(key)) : 0;
 }
 
 inline bool is_border(const AgentSettings& settings, BigEndian<uint32_t> address) {

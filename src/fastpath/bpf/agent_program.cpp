@@ -26,8 +26,9 @@ BLOCKNAT_TC_PROGRAM int forward_outbound(__sk_buff* context) {
   if (state == nullptr) {
     return kContinue;
   }
-  const uint32_t* vm_index = find_element(interface_owners, buffer.ifindex);
-  const VmPort* port = vm_index != nullptr ? load_port(*vm_index, *state) : nullptr;
+  state->context.time_ns = read_clock();
+  const uint32_t vm_index = find_interface_owner(buffer.ifindex);
+  const VmPort* port = vm_index != 0 ? load_port(vm_index, *state) : nullptr;
   const bool has_port = port != nullptr && state->interface.interface_index == buffer.ifindex;
   if (is_recirculated(buffer)) {
     static_cast<volatile __sk_buff&>(buffer).mark = 0;

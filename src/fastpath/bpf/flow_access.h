@@ -30,11 +30,15 @@ struct PacketState {
   /// A copy of the VM's port, and its version before the copy.
   VmInterface interface;
   uint32_t port_version;
+  /// Of an inbound packet's lease.
+  LeaseOwners owners;
   /// Of the IP packet.
   uint32_t length;
   uint32_t transport_header_length;
   uint8_t ttl;
   bool has_dont_fragment;
+  /// The value of the MSS option, or 0. Valid only if flow::needs_tcp_options.
+  uint16_t announced_segment_size;
   /// The other three are valid only if `has_tcp_header`.
   bool has_tcp_header;
   uint32_t scan_offset;

@@ -10,6 +10,16 @@ BLOCKNAT_SHARED_MAP(interface_owners, uint32_t, uint32_t);
 
 namespace blocknat::fastpath {
 
+/// Returns the index of the VM that has the interface, or 0.
+inline uint32_t find_interface_owner(uint32_t interface_index) {
+  if (const uint32_t vm_index =
+          find_cached_value(&LookupCaches::interface_owners, interface_index)) {
+    return vm_index;
+  }
+  const uint32_t* vm_index = find_element(interface_owners, interface_index);
+  return vm_index != nullptr ? *vm_index : 0;
+}
+
 /// Another station has sent a frame to the gateway from `address`. If that is the VM's, a guest has
 /// replaced the VM's on its device, and must get no reply, even if no daemon ends the flows (P1).
 inline void record_other_station(const VmPort& port, const PacketState& state,
@@ -31,8 +41,7 @@ inline int handle_arp_frame(__sk_buff& buffer, const AgentSettings& settings, co
     record_other_station(port, state, request.sender_address);
     return kContinue;
   }
-  return read_clock() > settings.daemon_deadline_ns &&
-                 replace_with_arp_reply(buffer, state.interface, request)
+  return is_daemon_dead(settings, state) && replace_with_arp_reply(buffer, state.interface, request)
              ? send_to_vm(buffer, state.interface, /*may_redirect_to_peer=*/false)
              : kContinue;
 }
@@ -68,7 +77,7 @@ inline int refuse_unknown_guest(__sk_buff& buffer, uint32_t vm_index, PacketStat
   VmInterface& interface = state.interface;
   if (settings == nullptr || port == nullptr || interface.interface_index != buffer.ifindex ||
       !is_same_mac_address(interface.ethernet.destination, {}) || port->watch_index == 0 ||
-      !has_watched_guest(*port, vm_index) || read_clock() <= settings->daemon_deadline_ns) {
+      !has_watched_guest(*port, vm_index) || !is_daemon_dead(*settings, state)) {
     return kContinue;
   }
   const bool is_ipv4 = prepare_ipv4_frame(buffer, kEthernetHeaderSize + sizeof(PacketHeaders));
@@ -95,9 +104,9 @@ inline int refuse_unknown_guest(__sk_buff& buffer, uint32_t vm_index, PacketStat
 // NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
 BLOCKNAT_BPF_FUNCTION int handle_disabled_port(__sk_buff* context) {
   PacketState* state = find_element(packet_state, 0);
-  const uint32_t* vm_index = find_element(interface_owners, context->ifindex);
-  return state != nullptr && vm_index != nullptr ? refuse_unknown_guest(*context, *vm_index, *state)
-                                                 : kContinue;
+  const uint32_t vm_index = find_interface_owner(context->ifindex);
+  return state != nullptr && vm_index != 0 ? refuse_unknown_guest(*context, vm_index, *state)
+                                           : kContinue;
 }
 
 /// See get_gateway_mac_address.

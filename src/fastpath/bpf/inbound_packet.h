@@ -20,9 +20,22 @@ BLOCKNAT_BPF_FUNCTION int track_inbound(flow::Context* context) {
                                         : flow::Verdict::Contended);
 }
 
+/// Returns false if the packet's lease has no owner.
+inline bool load_lease_owners(PacketState& state) {
+  state.owners = {{find_cached_value(&LookupCaches::lease_owners, state.context.lease_id)}};
+  if (state.owners.vm_indexes[0] == 0) {
+    if (const LeaseOwners* owners = find_element(lease_owners, state.context.lease_id)) {
+      state.owners = *owners;
+    }
+  }
+  return state.owners.vm_indexes[0] != 0;
+}
+
 /// Returns false if only the daemon can handle the packet in a tunnel data frame.
 inline bool read_reply(__sk_buff& buffer, PacketState& state) {
+  state.context.vm_index = state.owners.vm_indexes[0];
   return read_packet<Direction::Inbound>(buffer, state) &&
+         prepare_tracking<Direction::Inbound>(buffer, state) &&
          (!flow::has_udp_segments(BufferPacket{buffer, state}) ||
           (can_translate_udp_segments<Direction::Inbound>(buffer, state) &&
            can_decapsulate_udp_segments(buffer)));
@@ -97,9 +110,9 @@ inline int handle_underlay_packet(__sk_buff& buffer, AgentSettings& settings) {
   if (state == nullptr) {
     return handle_control_datagram(buffer, settings);
   }
+  state->context.time_ns = read_clock();
   state->context.lease_id = outer->data.get_lease_id();
-  const LeaseOwners* owners = find_element(lease_owners, state->context.lease_id);
-  if (owners == nullptr || outer->data.get_host_id() != settings.host_id ||
+  if (!load_lease_owners(*state) || outer->data.get_host_id() != settings.host_id ||
       !is_border(settings, outer->ip.source)) {
     return pass_to_daemon(SlowPathReason::UnknownSender);
   }
@@ -107,7 +120,7 @@ inline int handle_underlay_packet(__sk_buff& buffer, AgentSettings& settings) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
 #pragma nounroll
-  for (const uint16_t& vm_index : owners->vm_indexes) {
+  for (const uint16_t& vm_index : state->owners.vm_indexes) {
     if (vm_index == 0) {
       break;
     }

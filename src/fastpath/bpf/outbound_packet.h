@@ -68,6 +68,11 @@ inline int handle_missing_flow(__sk_buff& buffer, const AgentSettings& settings,
                                 : pass_to_daemon(SlowPathReason::FlowMismatch);
 }
 
+inline bool is_direct_address(uint32_t address) {
+  return find_cached_value(&LookupCaches::direct_addresses, address) != 0 ||
+         find_element(direct_addresses, address) != nullptr;
+}
+
 /// Returns null unless the translated packet may go straight to the fabric (S12).
 inline const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSettings& settings,
                                         const PacketState& state, uint32_t flow_hash) {
@@ -76,10 +81,9 @@ inline const NextHop* find_direct_route(const __sk_buff& buffer, const AgentSett
     return nullptr;
   }
   const NextHop& next_hop = settings.fabric_routes[make_opaque(flow_hash) % kFabricRouteCount];
-  const bool is_direct =
-      flow::get_wire_size(BufferPacket{buffer, state}) <= next_hop.mtu &&
-      find_element(direct_addresses, state.context.flow.public_address) != nullptr &&
-      call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() < deadline_ns;
+  const bool is_direct = flow::get_wire_size(BufferPacket{buffer, state}) <= next_hop.mtu &&
+                         is_direct_address(state.context.flow.public_address) &&
+                         call_helper<BPF_FUNC_ktime_get_boot_ns, uint64_t>() < deadline_ns;
   return is_direct ? &next_hop : nullptr;
 }
 
@@ -123,6 +127,16 @@ inline bool must_follow_diverted_packet(const __sk_buff& buffer, const AgentSett
          is_flow_diverted(compute_diversion_key(*packet, context.vm_index), context.time_ns) != 0;
 }
 
+/// For the record that record_first_packet takes next.
+inline void preload_first_packet(const AgentSettings& settings) {
+  if (const FirstPacketRecord* record =
+          find_element(first_packets, (flow::load_shared(settings.first_packet_count) + 1) %
+                                          kFirstPacketCapacity)) {
+    preload_word(record->version);
+    preload_word(record->packet[64]);
+  }
+}
+
 /// Handles an IPv4 frame from the port's guest to its gateway. Only UDP segments and the packets of
 /// a changed port, which may be tracked twice, are left to the daemon after a change of their flow.
 inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const VmPort& port,
@@ -135,6 +149,12 @@ inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const Vm
   }
   const uint32_t flow_hash = hash_packet(packet->ip, packet->udp);
   if (!read_packet<Direction::Outbound>(buffer, state)) {
+    return pass_to_daemon(SlowPathReason::PacketType);
+  }
+  if (flow::is_initial_syn(context.segment.flags)) {
+    preload_first_packet(settings);
+  }
+  if (!prepare_tracking<Direction::Outbound>(buffer, state)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }
   const bool has_udp_segments = flow::has_udp_segments(BufferPacket{buffer, state});

@@ -2,13 +2,13 @@
 
 // Reads a packet's headers for the flow code, and counts the packet once it is translated.
 
-#include "fastpath/bpf/agent_access.h"
+#include "fastpath/bpf/flow_preload.h"
 #include "fastpath/bpf/packet_rewrite.h"
 
 namespace blocknat::fastpath {
 
-/// Fills in the inputs of the flow code. Returns false unless find_transport_packet accepts the
-/// packet.
+/// Fills in the inputs of the flow code, apart from the time and the TCP options. Returns false
+/// unless find_transport_packet accepts the packet.
 template <Direction PacketDirection>
 bool read_packet(__sk_buff& buffer, PacketState& state) {
   constexpr uint32_t kOffset = kPacketOffset<PacketDirection>;
@@ -25,7 +25,6 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
                                 ports.destination_port.get(), ip.protocol}
                     : flow::Key{ip.destination.get(), ip.source.get(), ports.destination_port.get(),
                                 ports.source_port.get(), ip.protocol};
-  context.time_ns = read_clock();
   context.segment = {};
   context.options = {};
   state.length = ip.total_length.get();
@@ -33,6 +32,7 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   state.has_dont_fragment = ip.has_dont_fragment();
   state.transport_header_length = sizeof(UdpHeader);
   state.has_tcp_header = false;
+  state.announced_segment_size = 0;
   context.query_id = 0;
   if (context.key.is_dns() && state.length >= kMinPacketSize + sizeof context.query_id) {
     return call_helper<BPF_FUNC_skb_load_bytes>(&buffer, kOffset + kMinPacketSize,
@@ -44,8 +44,17 @@ bool read_packet(__sk_buff& buffer, PacketState& state) {
   }
   context.segment = read_tcp_segment(packet->tcp, state.length - sizeof(Ipv4Header));
   state.transport_header_length = packet->tcp.get_header_length();
-  return !flow::needs_tcp_options(context.segment.flags) ||
-         load_tcp_header(&buffer, kOffset + sizeof(Ipv4Header)) != 0;
+  return true;
+}
+
+/// Completes read_packet for the VM in `state`. Returns false on failure.
+template <Direction PacketDirection>
+bool prepare_tracking(__sk_buff& buffer, PacketState& state) {
+  (PacketDirection == Direction::Outbound ? preload_outbound_flow
+                                          : preload_inbound_flow)(&state.context);
+  constexpr uint32_t kOffset = kPacketOffset<PacketDirection> + sizeof(Ipv4Header);
+  return !flow::needs_tcp_options(state.context.segment.flags) ||
+         read_usual_tcp_options(buffer, kOffset, state) || load_tcp_header(&buffer, kOffset) != 0;
 }
 
 /// Returns false if the daemon must split a UDP packet with segmentation offload, on any route.

@@ -97,8 +97,8 @@ bool rewrite_packet(__sk_buff& buffer, PacketState& state, uint16_t max_segment_
   const bool is_tcp = context.key.protocol == IpProtocol::Tcp;
   const bool is_partial = is_checksum_partial<PacketDirection>(buffer);
   int option_delta = 0;
-  if (is_tcp &&
-      ((context.segment.flags & kTcpSyn) != 0 || !flow::get_tcp_shift(context.flow).is_zero())) {
+  if (is_tcp && (state.announced_segment_size > max_segment_size ||
+                 !flow::get_tcp_shift(context.flow).is_zero())) {
     option_delta = rewrite_tcp_header(&buffer, kOffset + sizeof(Ipv4Header),
                                       PacketDirection == Direction::Outbound, max_segment_size);
   }

@@ -1,8 +1,10 @@
 #pragma once
 
-// Reads and rewrites TCP options through a copy, so the header need not be in the linear part.
+// Reads the usual TCP options in place. Any others, and every rewrite, use a copy, so the header
+// need not be in the linear part.
 
 #include "fastpath/bpf/flow_access.h"
+#include "fastpath/bpf/frame.h"
 #include "packet/checksum_update.h"
 
 namespace blocknat::fastpath {
@@ -16,6 +18,39 @@ inline uint64_t bound_header_length(uint32_t length) {
   return option_length <= kMaxTcpHeaderLength - sizeof(TcpHeader)
              ? option_length + sizeof(TcpHeader)
              : 0;
+}
+
+inline void record_tcp_options(PacketState& state, const auto& header, TcpOptionOffsets offsets) {
+  state.context.options = read_tcp_options(header, offsets);
+  state.announced_segment_size =
+      offsets.max_segment_size != 0 ? read_half_word(header, offsets.max_segment_size + 2U) : 0;
+}
+
+/// Returns true if the TCP header at `offset` has no options, or those that Linux and most other
+/// stacks send, whose offsets need no scan. It then records them.
+inline bool read_usual_tcp_options(const __sk_buff& buffer, uint32_t offset, PacketState& state) {
+  constexpr uint32_t kStart = sizeof(TcpHeader);
+  const uint32_t option_length = state.transport_header_length - kStart;
+  const auto find_words = [&](uint32_t length) {
+    return option_length == length
+               ? find_header<BigEndian<uint32_t>>(buffer, offset, kStart + length)
+               : nullptr;
+  };
+  // Two no-operations and a timestamp.
+  if (const auto* words = find_words(12); words != nullptr && words[5].get() == 0x0101080a) {
+    record_tcp_options(state, reinterpret_cast<const uint8_t*>(words), {.timestamp = kStart + 2});
+    return true;
+  }
+  // An MSS, SACK permitted, a timestamp, a no-operation and a window scale.
+  if (const auto* words = find_words(20); words != nullptr && words[5].get() >> 16U == 0x0204 &&
+                                          words[6].get() == 0x0402080a &&
+                                          words[9].get() >> 8U == 0x010303) {
+    record_tcp_options(
+        state, reinterpret_cast<const uint8_t*>(words),
+        {.max_segment_size = kStart, .window_scale = kStart + 17, .timestamp = kStart + 6});
+    return true;
+  }
+  return option_length == 0;
 }
 
 /// Copies the TCP header at `offset` to `packet_state`, and finds its options. Returns 0 on
@@ -35,7 +70,7 @@ BLOCKNAT_BPF_FUNCTION int load_tcp_header(__sk_buff* buffer, uint32_t offset) {
                                          state->scan_offset, state->option_offsets);
     return state->scan_offset >= state->transport_header_length;
   });
-  state->context.options = read_tcp_options(state->tcp_header, state->option_offsets);
+  record_tcp_options(*state, state->tcp_header, state->option_offsets);
   state->has_tcp_header = true;
   return 1;
 }
