@@ -988,6 +988,7 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         underlay: {type: string, description: 'ADDRESS[:PORT]'}
+        zone: {$ref: '#/components/schemas/Name', description: 'The availability zone.'}
         status: {$ref: '#/components/schemas/BorderStatus', readOnly: true}
     Host:
       type: object
@@ -999,6 +1000,7 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         underlay: {type: string, description: 'ADDRESS[:PORT]'}
+        zone: {$ref: '#/components/schemas/Name', description: 'The availability zone.'}
         status: {$ref: '#/components/schemas/HostStatus', readOnly: true}
     Gateway:
       type: object

@@ -179,6 +179,31 @@ void skip_dead_border(World& world) {
   run_for(world, kMaxReplyLoss);
 }
 
+/// A fence skips the borders of a zone, which still hear each other. They then start with only an
+/// old disk beside them.
+void isolate_zone(World& world) {
+  std::ranges::for_each(world.nodes, &Node::back_up_disk);
+  const Nodes zone{&world.borders[0], &world.borders[1]};
+  const auto change_links = [&](int change) {
+    for (const Node* node : zone) {
+      for (const Node* other : world.nodes) {
+        change_partition(world, *node, *other, std::ranges::count(zone, other) == 0 ? change : 0);
+      }
+    }
+  };
+  change_links(1);
+  reinstall_host(world, world.draw_element(world.hosts));
+  require_fences(world);
+  world.count_event("reclamations beside an isolated zone");
+
+  kill_controllers(world);
+  kill_nodes(world, draw_nodes(world, world.borders, world.borders.size()));
+  change_links(-1);
+  std::ranges::for_each(zone, [](Node* border) { border->start(); });
+  world.borders.back().start(DiskState::Old);
+  run_for(world, kMaxReplyLoss);
+}
+
 /// A fence passes without most witnesses, which then are all that a border with an old disk hears.
 void skip_witnesses(World& world) {
   std::ranges::for_each(world.nodes, &Node::back_up_disk);
@@ -393,7 +418,11 @@ void run_outage(World& world) {
     run_for(world, world.random.draw_duration(0s, 1s));
     // Few worlds have five controllers, and only there can a minority commit.
     const bool prefers_store_quorum = world.controllers.size() > 3 && world.random.draw_bool(0.75);
-    (prefers_store_quorum ? isolate_store_quorum : world.draw_element(kOutages))(world);
+    if (world.has_zones && world.random.draw_bool(0.5)) {
+      isolate_zone(world);
+    } else {
+      (prefers_store_quorum ? isolate_store_quorum : world.draw_element(kOutages))(world);
+    }
   }
   std::ranges::for_each(world.nodes, [](Node* node) { node->start(); });
 }

@@ -89,6 +89,10 @@ void Region::declare_borders(const std::vector<Node*>& absent_borders) {
   for (const Node& border : world_.borders) {
     if (std::ranges::count(absent_borders, &border) == 0) {
       declare_node(*manifest_.add_borders(), border.get_name(), border.get_underlay());
+      if (world_.has_zones) {
+        manifest_.mutable_borders()->rbegin()->set_zone(
+            fmt::format("zone-{}", (border.get_name().back() - '0') / 2));
+      }
     } else {
       world_.trace("undeclared border: {}", border.get_name());
     }

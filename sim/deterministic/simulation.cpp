@@ -22,7 +22,7 @@ void create_nodes(World& world) {
     }
   };
   add_nodes(world.controllers, "controller", world.random.draw_bool(0.15) ? 5 : 3);
-  add_nodes(world.borders, "border", 2 + world.random.draw_below(3));
+  add_nodes(world.borders, "border", world.has_zones ? 5 : 2 + world.random.draw_below(3));
   add_nodes(world.hosts, "host", 3 + world.random.draw_below(3));
   for (Node* node : world.nodes) {
     node->start();

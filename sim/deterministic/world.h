@@ -28,7 +28,8 @@ struct World {
   World(std::uint64_t seed, const RunOptions& options)
       : prints_trace(options.prints_trace),
         random(seed),
-        stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s) {}
+        stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s),
+        has_zones(seed % 8 == 7) {}
 
   auto& draw_element(auto& container) { return container[random.draw_below(container.size())]; }
 
@@ -62,6 +63,8 @@ struct World {
   RunResult result;
   Random random;
   Duration stream_reuse_delay;
+  /// There are five borders, and the first two of them share a zone, as do the next two.
+  bool has_zones;
   bool has_fence_command = random.draw_bool(0.5);
   /// A short permit expires during the faults.
   Duration permit_duration =

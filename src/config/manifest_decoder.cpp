@@ -110,13 +110,16 @@ void decode_metadata(const ConfigNode& node, const std::string& implied_name, au
 }
 
 void decode_node(const ConfigNode& node, const std::string& implied_name, auto& resource) {
-  static const Keys kKeys = add_metadata_keys({"underlay"});
+  static const Keys kKeys = add_metadata_keys({"underlay", "zone"});
   node.check_keys(kKeys);
   decode_metadata(node, implied_name, resource);
   const ConfigNode& underlay = node.at("underlay");
   const Endpoint endpoint =
       get_value_or_throw(underlay, parse_endpoint(underlay.as_string(), kTunnelPort));
   set_underlay(resource, endpoint);
+  if (const ConfigNode* zone = node.find("zone")) {
+    resource.set_zone(zone->as_string());
+  }
   check_resource(node, resource);
 }
 

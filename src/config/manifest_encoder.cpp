@@ -38,6 +38,9 @@ json::object encode_metadata(proto::ResourceKind kind, const auto& resource) {
 json::object encode_node(proto::ResourceKind kind, const auto& node) {
   json::object object = encode_metadata(kind, node);
   object["underlay"] = to_string(get_underlay(node));
+  if (!node.zone().empty()) {
+    object["zone"] = node.zone();
+  }
   return object;
 }
 

@@ -31,6 +31,8 @@ enum class Feature : std::uint8_t {
   GuestIds = 12,
   /// The log has the long holds of streams, and leases carry them.
   LongHolds = 13,
+  /// Nodes have zones, and a fence may lack the borders of a whole zone.
+  Zones = 15,
 };
 
 struct FeatureDefinition {
@@ -52,6 +54,7 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::BandwidthLimits, .name = "bandwidth_limits", .concerns_agents = true},
     {.feature = Feature::GuestIds, .name = "guest_ids", .concerns_agents = true},
     {.feature = Feature::LongHolds, .name = "long_holds", .concerns_borders = true},
+    {.feature = Feature::Zones, .name = "zones", .concerns_borders = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {

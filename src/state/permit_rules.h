@@ -1,7 +1,7 @@
 #pragma once
 
 // The numbers on which the leader and the borders must agree for rule S8.
-// models/border_permits.pml checks them.
+// models/border_permits.pml and models/zone_quorums.pml check them.
 
 #include <algorithm>
 
@@ -20,10 +20,23 @@ constexpr Duration get_permit_wait(Duration permit_duration) {
   return permit_duration * 4 / 3;
 }
 
-/// Returns how many of `member_count` borders a fence may lack. One more always includes a border
-/// that has the fence.
-constexpr int count_skippable_borders(int member_count) {
-  return member_count / 3;
+/// Returns how many of the members a fence may lack. One more always includes a border that has the
+/// fence. It is under half, so the disks of a cold start include two that have it (S9).
+inline int count_skippable_borders(int member_count, std::uint32_t stated_count) {
+  return std::max(member_count / 3, std::min<int>(stated_count, (member_count - 1) / 2));
+}
+
+inline bool can_skip_zone(int member_count, int zone_member_count) {
+  return zone_member_count <= count_skippable_borders(member_count, zone_member_count);
+}
+
+inline int count_skippable_borders(const proto::BorderMembership& membership) {
+  return count_skippable_borders(membership.members_size(), membership.skippable_count());
+}
+
+inline int count_skippable_previous_borders(const proto::BorderMembership& membership) {
+  return count_skippable_borders(membership.previous_members_size(),
+                                 membership.previous_skippable_count());
 }
 
 /// The same for witnesses. One of two may be missing, because it may be the fenced host.

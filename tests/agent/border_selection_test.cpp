@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "state/resources/underlay.h"
 #include "tests/agent/agent_harness.h"
 
 namespace blocknat::agent {
@@ -52,6 +53,36 @@ TEST_F(BorderSelectionTest, KernelProgramHasStandbyBordersBesideTheOnlyHealthyOn
     reply.is_forwarding = border == healthy_border;
   }
   EXPECT_THAT(list_routes(), testing::Each(healthy_border));
+}
+
+TEST_F(BorderSelectionTest, StaysInItsZoneWhileHalfOfItsBordersAreHealthy) {
+  proto::HostConfig& config = *committed.mutable_config();
+  config.mutable_host()->set_zone("a");
+  std::vector<Endpoint> local_borders;
+  for (proto::Border& border : *config.mutable_borders()) {
+    const auto& selected = core->get_border_selection().endpoints;
+    const bool is_local =
+        local_borders.size() < 4 && std::ranges::count(selected, get_underlay(border)) == 0;
+    border.set_zone(is_local ? "a" : "b");
+    if (is_local) {
+      local_borders.push_back(get_underlay(border));
+    }
+  }
+  commit();
+  const auto count_local_selections = [&] {
+    send_traffic(30s);
+    return std::ranges::count_if(
+        std::span(core->get_border_selection().endpoints).first(kSelectedBorderCount),
+        [&](Endpoint border) { return std::ranges::count(local_borders, border) != 0; });
+  };
+  EXPECT_EQ(count_local_selections(), 2);
+  border_replies.erase(local_borders[0]);
+  border_replies.erase(local_borders[1]);
+  EXPECT_EQ(count_local_selections(), 2);
+  EXPECT_THAT(local_borders,
+              testing::Not(testing::Contains(core->get_border_selection().kernel_endpoints[2])));
+  border_replies.erase(local_borders[2]);
+  EXPECT_EQ(count_local_selections(), 0);
 }
 
 TEST_F(BorderSelectionTest, AvoidsABorderUntilItsNoticeExpiresOrIsRevoked) {

@@ -30,6 +30,8 @@ MUTATIONS = {
         ("src/controller/fencing/fence_barrier.cpp", r"(\[name, boot_id\] : rounds_->boot_ids\) \{)", r"\1 break;")]),
     "permit_wait": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r" \+ get_permit_wait\(options_\.permit_duration\)", "")]),
+    "zone_permit": ("unfenced_border", [
+        ("src/border/replication/permit.cpp", r"count_skippable_borders\(membership\)", "membership.members_size() / 3")]),
     "witness_round": ("unfenced_border", [
         ("src/agent/control/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
     "witness_contact": ("unfenced_border", [
@@ -113,7 +115,7 @@ def test_every_seed_keeps_the_invariants_and_recovers():
                   "rounds without the witnesses", "border restarts without a controller",
                   "cold starts of a bare majority", "commits on a third of the borders",
                   "reclamations beside a dead border", "borders learned without a controller",
-                  "removals of more than a third of the borders",
+                  "removals of more than a third of the borders", "reclamations beside an isolated zone",
                   "etcd quorums of a minority", "cold starts with a cut link", "states recovered from a border",
                   "restores with a quorum read", "restores without a quorum read", "unlisted borders confirmed down"]:
         assert f"{event}: " in result.stdout

@@ -34,6 +34,9 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
   if (rendezvous_key_ == 0) {
     rendezvous_key_ = config.host().uid();
   }
+  if (config.host().uid() == rendezvous_key_) {
+    zone_ = config.host().zone();
+  }
   std::vector<Border> borders;
   for (const proto::Border& declared : config.borders()) {
     const BorderId id(declared.uid());
@@ -43,10 +46,11 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
     borders.push_back(is_known ? *known
                                : Border{.id = id, .endpoint = endpoint, .name = declared.name()});
     borders.back().is_drained = declared.drained();
+    borders.back().is_local = !zone_.empty() && declared.zone() == zone_;
   }
   // A border that is declared again at its old endpoint starts as healthy, which is a change too.
   const auto get_identity = [](const Border& border) {
-    return std::pair(border.id, border.endpoint);
+    return std::tuple(border.id, border.endpoint, border.is_local);
   };
   borders_.swap(borders);
   if (!std::ranges::equal(borders, borders_, {}, get_identity, get_identity)) {
@@ -87,7 +91,8 @@ void BorderMonitor::publish_change() {
         has_current_border && border.health == BorderHealth::ReportedDown && border.is_lagging;
     candidates.push_back({.id = border.id,
                           .endpoint = border.endpoint,
-                          .health = is_avoided ? BorderHealth::Silent : border.health});
+                          .health = is_avoided ? BorderHealth::Silent : border.health,
+                          .is_local = border.is_local});
   }
   selector_.select_borders(candidates, rendezvous_key_);
 }

@@ -116,6 +116,7 @@ class BorderMonitor {
     std::string name;
     BorderHealth health = BorderHealth::Healthy;
     bool is_drained = false;
+    bool is_local = false;
     bool is_silent = false;
     /// Its last reply was behind `required_revision`.
     bool is_lagging = false;
@@ -170,6 +171,8 @@ class BorderMonitor {
   tunnel::LogPosition membership_revision_;
   /// The ID of the first host that was declared.
   std::uint64_t rendezvous_key_ = 0;
+  /// That host's zone.
+  std::string zone_;
   /// The host that last caused a probe. Retries and scans are sent in its name.
   tunnel::Probe sender_;
   std::uint64_t generation_ = 1;

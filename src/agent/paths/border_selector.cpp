@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <tuple>
 #include <vector>
 
 #include "base/hash.h"
@@ -18,16 +19,29 @@ BorderHealth find_best_health(std::span<const BorderCandidate> candidates) {
 std::array<std::uint16_t, kRankedBorderCount> rank_borders(
     std::span<const BorderCandidate> candidates, std::uint64_t rendezvous_key,
     BorderHealth worst_health) {
-  std::vector<std::pair<std::uint64_t, std::uint16_t>> ranking;
+  const auto is_usable = [=](const BorderCandidate& border) {
+    return border.health <= worst_health;
+  };
+  const auto local_count = std::ranges::count_if(candidates, [&](const BorderCandidate& border) {
+    return border.is_local && is_usable(border);
+  });
+  // Fewer borders would not carry the traffic of their whole zone.
+  const bool stays_local =
+      local_count != 0 &&
+      2 * local_count >= std::ranges::count(candidates, true, &BorderCandidate::is_local);
+  std::vector<std::tuple<bool, std::uint64_t, std::uint16_t>> ranking;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
-    if (candidates[index].health <= worst_health) {
-      ranking.emplace_back(combine_hashes(rendezvous_key, candidates[index].id.get_value()), index);
+    if (const BorderCandidate& border = candidates[index]; is_usable(border)) {
+      ranking.emplace_back(stays_local && border.is_local,
+                           combine_hashes(rendezvous_key, border.id.get_value()), index);
     }
   }
   std::ranges::sort(ranking, std::greater());
   std::array<std::uint16_t, kRankedBorderCount> indexes{};
   for (std::size_t slot = 0; slot < kRankedBorderCount; ++slot) {
-    indexes[slot] = ranking[slot % ranking.size()].second;
+    const std::size_t count =
+        stays_local && slot < kSelectedBorderCount ? local_count : ranking.size();
+    indexes[slot] = std::get<std::uint16_t>(ranking[slot % count]);
   }
   return indexes;
 }

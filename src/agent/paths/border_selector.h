@@ -28,6 +28,8 @@ struct BorderCandidate {
   BorderId id;
   Endpoint endpoint;
   BorderHealth health = BorderHealth::Healthy;
+  /// The border is in the host's zone.
+  bool is_local = false;
 };
 
 inline constexpr std::size_t kSelectedBorderCount = 2;
@@ -56,6 +58,7 @@ class BorderSelector {
   explicit BorderSelector(Bundler& tunnel) : tunnel_(tunnel) {}
 
   /// Selects among the healthiest `candidates` by rendezvous hash, or among all if none forwards.
+  /// It selects only local ones while those are at least half of the local borders.
   void select_borders(std::span<const BorderCandidate> candidates, std::uint64_t rendezvous_key);
   const BorderSelection& get_selection() const { return selection_; }
 

@@ -54,7 +54,12 @@ std::optional<proto::HostConfig> MembershipLearner::add_member(const tunnel::Bor
     border.set_underlay_port(pending.underlay.port);
     border.set_drained(pending.is_drained);
     const auto known = std::ranges::find(config_.borders(), border.uid(), &proto::Border::uid);
-    border.set_name(known != config_.borders().end() ? known->name() : to_string(pending.underlay));
+    if (known != config_.borders().end()) {
+      border.set_name(known->name());
+      border.set_zone(known->zone());
+    } else {
+      border.set_name(to_string(pending.underlay));
+    }
   }
   return config;
 }

@@ -8,12 +8,14 @@
 #include "api/changes/move_conditions.h"
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
+#include "api/changes/zone_warnings.h"
 #include "api/router.h"
 #include "api/status/status_encoding.h"
 #include "io/clock.h"
 #include "state/features.h"
 #include "state/resources/access_scope.h"
 #include "state/resources/apply_planner.h"
+#include "state/resources/zones.h"
 
 namespace blocknat::api {
 namespace {
@@ -128,6 +130,13 @@ PreparationResult prepare_change(const ResourceSet& resources,
                             "max_bandwidth_per_vm needs the feature bandwidth_limits: upgrade the "
                             "nodes that `blocknat status` names"));
   }
+  if (!has_feature(options.enabled_features, Feature::Zones) &&
+      !(count_nodes_by_zone(decoded->borders()).empty() &&
+        count_nodes_by_zone(decoded->hosts()).empty())) {
+    return tl::make_unexpected(make_error_response(
+        ErrorCode::Conflict,
+        "zone needs the feature zones: upgrade the nodes that `blocknat status` names"));
+  }
   if (!has_feature(options.enabled_features, Feature::GuestIds) &&
       std::ranges::any_of(decoded->vms(), [](const auto& vm) { return !vm.guest_id().empty(); })) {
     return tl::make_unexpected(make_error_response(
@@ -221,11 +230,20 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     count_affected_flows(context_, change_.cuts, bind_stage(&Operation::handle_flow_impact));
   }
 
+  json::array list_warnings(const proto::ResourceChangeSet& changes) const {
+    json::array warnings = list_gateway_warnings(context_.control_plane, changes);
+    for (const std::string& warning :
+         list_zone_warnings(context_.control_plane.get_state().get_resources(), changes)) {
+      warnings.emplace_back(warning);
+    }
+    return warnings;
+  }
+
   void handle_flow_impact(FlowImpact impact) {
     if (options_.is_dry_run) {
       result_ = std::move(change_.dry_run_result);
       result_["affected_flows"] = impact.flow_count;
-      json::array warnings = list_gateway_warnings(context_.control_plane, change_.preview);
+      json::array warnings = list_warnings(change_.preview);
       warnings.insert(warnings.end(), impact.warnings.begin(), impact.warnings.end());
       result_["warnings"] = std::move(warnings);
       send_response(make_json_response(result_));
@@ -254,7 +272,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     revision_ = outcome->revision;
     result_ = encode_change_set(outcome->changes, declared_count_, nullptr);
     result_["revision"] = encode_revision(revision_);
-    result_["warnings"] = list_gateway_warnings(context_.control_plane, outcome->changes);
+    result_["warnings"] = list_warnings(outcome->changes);
     if (change_.rollout) {
       commit_time_ = get_monotonic_time();
       poll_rollout();

@@ -15,14 +15,14 @@ void Permit::renew_from_peers(const ClusterState& state, std::string_view border
                ? kNever
                : clock_.decode_token(peer->second.returned_token, current_time).value_or(kNever);
   };
-  const auto get_set_time = [&](const auto& members) {
-    return get_quorum_time(members, count_skippable_borders(members.size()), get_time);
-  };
   const proto::BorderMembership& membership = state.get_border_membership();
-  const MonotonicTime time = get_set_time(membership.members());
+  const MonotonicTime time =
+      get_quorum_time(membership.members(), count_skippable_borders(membership), get_time);
   renew(membership.previous_members().empty()
             ? time
-            : std::min(time, get_set_time(membership.previous_members())));
+            : std::min(time,
+                       get_quorum_time(membership.previous_members(),
+                                       count_skippable_previous_borders(membership), get_time)));
 }
 
 void Permit::record_update(const proto::BorderUpdate& update) {

@@ -4,7 +4,9 @@
 
 #include "state/features.h"
 #include "state/member_addresses.h"
+#include "state/permit_rules.h"
 #include "state/resources/underlay.h"
+#include "state/resources/zones.h"
 
 namespace blocknat::controller {
 namespace {
@@ -84,6 +86,22 @@ bool remove_borders(const ClusterView& view, MonotonicTime current_time,
   return membership.members_size() != member_count;
 }
 
+/// Returns the size of the largest zone that a fence may lack, or 0 if a third covers it.
+std::uint32_t plan_skippable_count(const ClusterState& state,
+                                   const proto::BorderMembership& membership) {
+  if (!has_feature(state.get_enabled_features(), Feature::Zones)) {
+    return 0;
+  }
+  const int member_count = membership.members_size();
+  int skippable_count = 0;
+  for (const auto& [zone, count] : count_nodes_by_zone(membership.members())) {
+    if (count > member_count / 3 && can_skip_zone(member_count, count)) {
+      skippable_count = std::max(skippable_count, count);
+    }
+  }
+  return skippable_count;
+}
+
 }  // namespace
 
 std::optional<proto::BorderMembership> plan_membership_change(const ClusterView& view,
@@ -103,7 +121,13 @@ std::optional<proto::BorderMembership> plan_membership_change(const ClusterView&
   *membership.mutable_previous_members() = view.get_member_borders();
   const bool has_additions = add_borders(view, current_time, membership);
   const bool has_removals = remove_borders(view, current_time, membership);
-  return has_additions || has_removals ? std::optional(membership) : std::nullopt;
+  membership.set_previous_skippable_count(
+      view.get_state().get_border_membership().skippable_count());
+  membership.set_skippable_count(plan_skippable_count(view.get_state(), membership));
+  return has_additions || has_removals ||
+                 membership.skippable_count() != membership.previous_skippable_count()
+             ? std::optional(membership)
+             : std::nullopt;
 }
 
 std::optional<proto::BorderMembership> plan_redeclarations(const ClusterState& state) {

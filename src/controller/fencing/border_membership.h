@@ -8,8 +8,9 @@ namespace blocknat::controller {
 
 /// Returns the next step from the border membership toward the declared borders (S8), if one is
 /// possible now. An empty membership takes all declared borders at once. After that a step adds all
-/// running borders, and removes all that are drained or silent. The step is complete when every
-/// previous member, a removed one too, has passed the fence rounds or is skipped.
+/// running borders, removes all that are drained or silent, and follows the zones' sizes. The step
+/// is complete when every previous member, a removed one too, has passed the fence rounds or is
+/// skipped.
 std::optional<proto::BorderMembership> plan_membership_change(const ClusterView& view,
                                                               MonotonicTime current_time);
 

@@ -88,6 +88,12 @@ const google::protobuf::RepeatedPtrField<proto::Border>& FenceBarrier::get_parti
   return view_.is_membership_changing() ? membership.previous_members() : membership.members();
 }
 
+int FenceBarrier::count_skippable_participants() const {
+  const proto::BorderMembership& membership = view_.get_state().get_border_membership();
+  return view_.is_membership_changing() ? count_skippable_previous_borders(membership)
+                                        : count_skippable_borders(membership);
+}
+
 std::vector<const proto::Border*> FenceBarrier::collect_first_round(MonotonicTime current_time) {
   std::vector<const proto::Border*> missing_borders;
   rounds_->boot_ids.clear();
@@ -118,7 +124,7 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
     // while the rounds cannot pass.
     const auto declared_count = std::ranges::count_if(
         missing_borders_, [&](const std::string& name) { return !is_deleted(name); });
-    if (declared_count <= count_skippable_borders(get_participants().size())) {
+    if (declared_count <= count_skippable_participants()) {
       rounds_->needs_marker = false;
       rounds_->target_sequence = witnesses_.repeat_marker();
     }
@@ -206,9 +212,9 @@ Status FenceBarrier::confirm_down(const std::vector<std::string>& names,
   // Their disks and one old disk would form a quorum for a cold start.
   if (!can_skip_missing_borders()) {
     return make_error(
-        "{} of {} borders are silent, and at most a third may be confirmed down: delete the others "
+        "{} of {} borders are silent, and at most {} may be confirmed down: delete the others "
         "and erase their data directories first",
-        missing_borders_.size(), get_participants().size());
+        missing_borders_.size(), get_participants().size(), count_skippable_participants());
   }
   if (!is_witnessed()) {
     return make_error(
@@ -264,7 +270,7 @@ void FenceBarrier::track_silent_borders(MonotonicTime current_time) {
 }
 
 bool FenceBarrier::can_skip_missing_borders() const {
-  return std::ssize(missing_borders_) <= count_skippable_borders(get_participants().size());
+  return std::ssize(missing_borders_) <= count_skippable_participants();
 }
 
 bool FenceBarrier::is_deleted(const std::string& border_name) const {

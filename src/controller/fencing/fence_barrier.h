@@ -25,7 +25,8 @@ struct BarrierResult {
 
 /// Collects the two rounds of border reports that a fence, or a change of the borders or witnesses,
 /// needs (S7, S8). Once the log has a marker, the first round also covers the witnesses. It may
-/// lack either them or a third of the borders, and then waits for the permits to expire.
+/// lack either them or a third or one zone of the borders, and then waits for the permits to
+/// expire.
 ///
 /// Its progress belongs to one leader, and a new leader starts again.
 class FenceBarrier {
@@ -93,6 +94,7 @@ class FenceBarrier {
   void start_second_round(MonotonicTime current_time);
   std::optional<BarrierResult> advance_second_round();
   const google::protobuf::RepeatedPtrField<proto::Border>& get_participants() const;
+  int count_skippable_participants() const;
   bool is_witnessed() const;
   bool can_skip_missing_borders() const;
   bool is_deleted(const std::string& border_name) const;

@@ -13,10 +13,11 @@
 namespace blocknat::controller {
 namespace {
 
-/// Returns how many of `member_count` members must show their previous states. The first members
+/// Returns how many members must show their previous states. The first members
 /// are chosen without rounds, so only a border's state can show that there were any.
-int count_required_summaries(int member_count) {
-  return std::clamp(count_skippable_borders(member_count) + 2, 1, std::max(member_count, 1));
+int count_required_summaries(const proto::BorderMembership& membership) {
+  return std::clamp(count_skippable_borders(membership) + 2, 1,
+                    std::max(membership.members_size(), 1));
 }
 
 }  // namespace
@@ -43,7 +44,7 @@ MembershipVerifier::Evidence MembershipVerifier::collect_evidence() const {
   }
   const int member_count = evidence.membership->members_size();
   evidence.has_quorum = is_source_current || member_count - std::ssize(evidence.missing_names) >=
-                                                 count_required_summaries(member_count);
+                                                 count_required_summaries(*evidence.membership);
   return evidence;
 }
 
@@ -190,7 +191,7 @@ std::string MembershipVerifier::describe_wait(MonotonicTime current_time) const 
       "of these must show that state, and [{}] have not. Start them with their disks. If those are "
       "lost, apply your manifests, power off every other border, and run `blocknat border "
       "confirm-down --unlisted`",
-      fmt::join(member_names, ", "), count_required_summaries(evidence.membership->members_size()),
+      fmt::join(member_names, ", "), count_required_summaries(*evidence.membership),
       fmt::join(evidence.missing_names, ", "));
 }
 

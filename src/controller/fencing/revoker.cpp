@@ -4,6 +4,7 @@
 
 #include "controller/fencing/border_membership.h"
 #include "protocol/tunnel.h"
+#include "state/permit_rules.h"
 
 namespace blocknat::controller {
 namespace {
@@ -131,7 +132,10 @@ void Revoker::apply_barrier_result(const BarrierResult& result, MonotonicTime cu
   if (view_.is_membership_changing()) {
     proto::BorderMembership membership = view_.get_state().get_border_membership();
     membership.clear_previous_members();
+    membership.clear_previous_skippable_count();
     membership.set_settled(true);
+    output_.log_event(fmt::format("a fence may lack {} of the {} borders",
+                                  count_skippable_borders(membership), membership.members_size()));
     stage_membership(std::move(membership));
   }
 }

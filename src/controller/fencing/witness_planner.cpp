@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "controller/fencing/witness_spread.h"
 #include "controller/nodes/watermark.h"
 #include "state/features.h"
 #include "state/permit_rules.h"
@@ -10,8 +11,6 @@
 namespace blocknat::controller {
 namespace {
 
-/// Bounds a border's queries, whatever the number of hosts.
-constexpr std::size_t kMaxWitnessCount = 15;
 constexpr Duration kSelectionInterval = 250ms;
 /// A new witness was heard this recently by a controller and by a border.
 constexpr Duration kCandidateTimeout = 2500ms;
@@ -22,6 +21,16 @@ constexpr Duration kDurabilityTimeout = 300ms;
 
 bool is_recent(std::optional<MonotonicTime> time, Duration timeout, MonotonicTime current_time) {
   return time && current_time - *time < timeout;
+}
+
+std::vector<proto::Witness> make_witnesses(std::span<const proto::Host* const> hosts) {
+  std::vector<proto::Witness> witnesses;
+  for (const proto::Host* host : hosts) {
+    proto::Witness& witness = witnesses.emplace_back();
+    witness.set_host_id(host->uid());
+    witness.set_underlay_address(host->underlay_address());
+  }
+  return witnesses;
 }
 
 }  // namespace
@@ -49,7 +58,9 @@ void WitnessPlanner::track_borders(MonotonicTime current_time) {
     return border == nullptr || !border->has_recent_liveness(current_time);
   });
   observation_timer_.record_condition(
-      !members.empty() && silent_count <= count_skippable_borders(members.size()), current_time);
+      !members.empty() &&
+          silent_count <= count_skippable_borders(view_.get_state().get_border_membership()),
+      current_time);
 }
 
 void WitnessPlanner::plan_witnesses(MonotonicTime current_time) {
@@ -82,7 +93,7 @@ std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime curre
   const auto reaches_borders = [&](const HostRecord& record, Duration timeout) {
     return !can_detect_silence || is_recent(record.border_report_time, timeout, current_time);
   };
-  std::vector<proto::Witness> witnesses;
+  std::vector<const proto::Host*> selected_hosts;
   for (const proto::Witness& witness : get_marker().witnesses()) {
     const proto::Host* host = hosts.find_by_uid(witness.host_id());
     const HostRecord& record = view_.hosts.get_record(HostId(witness.host_id()));
@@ -90,11 +101,11 @@ std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime curre
                                !has_feature(record.node_version.features(), Feature::Witnesses);
     if (host != nullptr && host->underlay_address() == witness.underlay_address() &&
         !is_downgraded && reaches_borders(record, kWitnessTimeout)) {
-      witnesses.push_back(witness);
+      selected_hosts.push_back(host);
     }
   }
-  if (witnesses.size() >= kMaxWitnessCount) {
-    return witnesses;
+  if (!can_improve_witnesses(selected_hosts)) {
+    return make_witnesses(selected_hosts);
   }
   std::vector<const proto::Host*> candidates;
   for (const proto::Host& host : hosts) {
@@ -102,20 +113,15 @@ std::vector<proto::Witness> WitnessPlanner::select_witnesses(MonotonicTime curre
     if (has_feature(record.node_version.features(), Feature::Witnesses) &&
         is_recent(record.report_time, kCandidateTimeout, current_time) &&
         reaches_borders(record, kCandidateTimeout) &&
-        std::ranges::count(witnesses, host.uid(), &proto::Witness::host_id) == 0) {
+        std::ranges::count(selected_hosts, &host) == 0) {
       candidates.push_back(&host);
     }
   }
   // Hosts with adjacent IDs often share a rack.
   std::ranges::sort(candidates, {},
                     [](const proto::Host* host) { return combine_hashes(host->uid(), 0); });
-  candidates.resize(std::min(candidates.size(), kMaxWitnessCount - witnesses.size()));
-  for (const proto::Host* host : candidates) {
-    proto::Witness& witness = witnesses.emplace_back();
-    witness.set_host_id(host->uid());
-    witness.set_underlay_address(host->underlay_address());
-  }
-  return witnesses;
+  selected_hosts.insert(selected_hosts.end(), candidates.begin(), candidates.end());
+  return make_witnesses(spread_witnesses(selected_hosts));
 }
 
 void WitnessPlanner::plan_durability(MonotonicTime current_time) {

@@ -67,6 +67,9 @@ Status validate_routable(std::string_view field, std::uint32_t address) {
 
 Status validate_node(const auto& node) {
   BLOCKNAT_RETURN_IF_ERROR(validate_name("name", node.name()));
+  if (!node.zone().empty()) {
+    BLOCKNAT_RETURN_IF_ERROR(validate_name("zone", node.zone()));
+  }
   if (node.underlay_port() == 0 || node.underlay_port() > UINT16_MAX) {
     return make_error("underlay: port {} is outside the range 1 to 65535", node.underlay_port());
   }

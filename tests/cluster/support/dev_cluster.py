@@ -72,7 +72,7 @@ class DevCluster:
         return json.loads(self.run_cli(*arguments, "-o", "json").stdout)
 
     def apply_manifest(self, **manifest):
-        self.run_cli("apply", "-f", "-", "--wait", "--yes", input=json.dumps(manifest))
+        return self.run_cli("apply", "-f", "-", "--wait", "--yes", input=json.dumps(manifest))
 
     def run_in(self, namespace, *command, **options):
         return self.run_cli("dev", "exec", namespace, "--", *command, **options)
