@@ -1,5 +1,7 @@
 """Five borders in three zones, of which the first has more than a third."""
 
+import json
+
 import pytest
 
 from dev_cluster import wait_until
@@ -56,7 +58,7 @@ def test_blocks_return_while_a_zone_is_down(cluster):
     cluster.run_cli("dev", "power-off", "controller-0", "border-0", "border-1", "host-0")
 
     def count_fencing_blocks():
-        return sum(gateway["status"]["blocks"]["fencing"] for gateway in cluster.get_json("get", "gateways")["items"])
+        return json.loads(cluster.run_cli("status", "-o", "json", check=False).stdout)["blocks"]["fencing"]
 
     wait_until(lambda: cluster.run_cli("get", "gateways", check=False).returncode == 0)
     cluster.run_cli("delete", "vm", "vm-0", "vm-2", "--yes")

@@ -47,9 +47,13 @@ def test_next_holder_avoids_the_tuples_of_lost_streams(start_region, loses_power
     streams = {server.recvfrom(100)[1] for _ in range(STREAM_COUNT)}
     round_payload = [b"stream"]
 
+    other_peer = open_udp_socket(cluster, "internet", SERVER_ADDRESS)
+
     def send_round():
         for endpoint in streams:
             server.sendto(round_payload[0], endpoint)
+        # Without other traffic, the borders would notice the loss as an outage, and no hold would end.
+        other_peer.sendto(b"scan", (min(streams)[0], 9))
 
     with repeat_in_background(send_round, 0.2):
         for round_payload[0] in (b"first", b"second"):
