@@ -31,7 +31,8 @@ MUTATIONS = {
     "permit_wait": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r" \+ get_permit_wait\(options_\.permit_duration\)", "")]),
     "zone_permit": ("unfenced_border", [
-        ("src/border/replication/permit.cpp", r"count_skippable_borders\(membership\)", "membership.members_size() / 3")]),
+        ("src/border/replication/permit.cpp", r"count_skippable_borders\(membership\)",
+         "membership.members_size() / 3")]),
     "witness_round": ("unfenced_border", [
         ("src/agent/control/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
     "witness_contact": ("unfenced_border", [
