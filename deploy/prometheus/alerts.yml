@@ -51,6 +51,15 @@ groups:
         annotations:
           summary: A VM of gateway {{ $labels.gateway }} keeps reaching its {{ $labels.reason }}.
 
+      - alert: BlocknatOverloaded
+        expr: >-
+          max_over_time(blocknat_border_flow_rate_limit[1m]) > 0
+          or max_over_time(blocknat_agent_flow_rate_limit{cause="host"}[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded. `blocknat status` names the VMs that it limits."
+
       - alert: BlocknatDirectEgressRejected
         expr: blocknat_agent_rejected_egress_addresses > 0
         for: 2m

@@ -122,6 +122,17 @@ tests:
       - {expr: *all_alerts, eval_time: 8m, exp_samples: [{labels: '{alertname="BlocknatUplinkOutage"}', value: 1}]}
       - {expr: *all_alerts, eval_time: 12m, exp_samples: []}
 
+  - name: an overloaded border alerts, and the hosts that apply its limit do not
+    interval: 1m
+    input_series:
+      - {series: 'blocknat_cluster_has_leader', values: 1+0x20}
+      - {series: 'blocknat_border_condition{condition="healthy"}', values: 1+0x20}
+      - {series: 'blocknat_border_flow_rate_limit', values: 100+0x5 0+0x15}
+      - {series: 'blocknat_agent_flow_rate_limit{cause="border"}', values: 100+0x20}
+    promql_expr_test:
+      - {expr: *all_alerts, eval_time: 3m, exp_samples: [{labels: '{alertname="BlocknatOverloaded"}', value: 1}]}
+      - {expr: *all_alerts, eval_time: 9m, exp_samples: []}
+
   - name: outdated BIRD files and a small kernel table alert
     interval: 1m
     input_series:

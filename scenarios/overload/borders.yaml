@@ -1,5 +1,5 @@
 # Throttled borders get twice, and then four times, the 6,000 connections/s that they can carry. The
-# hosts must refuse the heavy tenants' excess, and nothing else. bench/region/overload.py runs it.
+# hosts must refuse the heavy tenants' excess, and nothing else.
 name: overload-borders
 seed: 4
 duration: 26s

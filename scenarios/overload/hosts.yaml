@@ -1,5 +1,5 @@
 # Throttled agents get twice, and then four times, the 6,000 connections/s that they can carry. The
-# agents must refuse the heavy tenants' excess, and nothing else. bench/region/overload.py runs it.
+# agents must refuse the heavy tenants' excess, and nothing else.
 name: overload-hosts
 seed: 4
 duration: 26s

@@ -14,7 +14,8 @@ AgentCore::AgentCore(std::vector<HostOptions> hosts, AgentEnvironment& environme
       host_slots_(hosts.size()),
       last_event_time_(current_time),
       loss_check_time_(current_time) {
-  const SharedServices services{environment_, border_selector_, borders_, ports_};
+  const SharedServices services{environment_, border_selector_, borders_, ports_,
+                                admission_.get_summary()};
   for (HostIndex index = 0; index < hosts.size(); ++index) {
     hosts_.push_back(
         std::make_unique<HostAgent>(index, std::move(hosts[index]), services, current_time));

@@ -394,8 +394,9 @@ void HostAgent::send_report(MonotonicTime current_time) {
     *report.add_query_results() = std::move(result);
   }
   if (scheduler_.are_statistics_due(current_time) || usage_.has_regained_border(get_components())) {
-    report.set_statistics(
-        usage_.summarize_usage(get_components(), current_time).SerializeAsString());
+    proto::HostUsage usage = usage_.summarize_usage(get_components(), current_time);
+    services_.overloads.add_summary(current_time, usage);
+    report.set_statistics(usage.SerializeAsString());
   }
   const RequestStatus status = get_request_status(current_time);
   scheduler_.record_report(status, current_time);

@@ -15,6 +15,7 @@
 #include "agent/control/vm_reconciler.h"
 #include "agent/control/witness.h"
 #include "agent/nat/heap_table_store.h"
+#include "agent/overload/overload_summary.h"
 #include "agent/paths/border_monitor.h"
 #include "agent/paths/direct_egress.h"
 #include "agent/reply_loss_tracker.h"
@@ -41,6 +42,7 @@ struct SharedServices {
   BorderSelector& border_selector;
   BorderMonitor& borders;
   VmPortTable& ports;
+  const OverloadSummary& overloads;
 };
 
 struct HostCounters {

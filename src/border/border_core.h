@@ -58,6 +58,9 @@ class BorderCore {
   MonotonicTime get_next_deadline() const;
 
   SharedState& get_shared_state() { return shared_state_; }
+  std::uint32_t get_flow_rate_limit() const {
+    return shared_state_.get_flow_rate_limits().get_limit();
+  }
   const ClusterState& get_state() const { return replica_.get_state(); }
   const Revision& get_durable_revision() const {
     return replica_.get_persister().get_durable_state().revision;

@@ -107,6 +107,9 @@ void collect_core_metrics(const BorderCore& core, MetricsWriter& metrics) {
   metrics.add_gauge("blocknat_border_controller_reachable",
                     "1 if an up-to-date controller is heard.",
                     core.has_controller(current_time) ? 1 : 0);
+  metrics.add_gauge("blocknat_border_flow_rate_limit",
+                    "The new flows per second of each VM during an overload, and otherwise 0.",
+                    core.get_flow_rate_limit());
   metrics.add_gauge("blocknat_border_live_peers", "Other borders that are heard.",
                     static_cast<double>(core.count_live_peers(current_time)));
   const proto::WitnessMarker& marker = core.get_state().get_witness_marker();

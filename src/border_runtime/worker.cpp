@@ -8,6 +8,7 @@
 #include "base/default_ports.h"
 #include "border_runtime/border_clock.h"
 #include "border_runtime/link_uplink.h"
+#include "border_runtime/probe_steering.h"
 
 namespace blocknat::border {
 namespace {
@@ -22,11 +23,12 @@ constexpr std::uint64_t kInboundPacketsPerTunnelRead = 64;
 Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options,
                                                     std::uint16_t port) {
   // On real networks each datagram is one standard Geneve frame, which a fast path can handle.
-  return DatagramSocket::open({.local = {options.underlay.address, port},
-                               .max_bundle_size = options.routers.empty() ? 0 : kMaxDatagramSize,
-                               .offloads_segmentation = options.routers.empty(),
-                               .counts_each_loss = true,
-                               .shares_port = options.worker_count > 1});
+  return DatagramSocket::open(
+      {.local = {options.underlay.address, port},
+       .max_bundle_size = options.routers.empty() ? 0 : kMaxDatagramSize,
+       .offloads_segmentation = options.routers.empty(),
+       .counts_each_loss = true,
+       .shares_port = options.worker_count > 1 || port == options.underlay.port});
 }
 
 Result<std::unique_ptr<Uplink>> open_uplink(const BorderOptions& options, bool is_primary,
@@ -44,11 +46,18 @@ Result<std::unique_ptr<Worker>> Worker::start(const BorderOptions& options,
                                               std::size_t worker_index, SharedState& shared_state,
                                               TunServices* tun_services) {
   auto guard = std::make_unique<StallGuard>();
+  std::unique_ptr<DatagramSocket> probe_socket;
+  if (worker_index == 0) {
+    BLOCKNAT_ASSIGN_OR_RETURN(socket, open_socket(options, options.underlay.port));
+    BLOCKNAT_RETURN_IF_ERROR(steer_probes(*socket, options.worker_count));
+    probe_socket = std::move(socket);
+  }
   BLOCKNAT_ASSIGN_OR_RETURN(tunnel_socket, open_socket(options, options.underlay.port));
   BLOCKNAT_ASSIGN_OR_RETURN(uplink, open_uplink(options, worker_index == 0, tun_services, *guard));
   std::unique_ptr<Worker> worker(new Worker(std::move(guard), std::move(tunnel_socket),
                                             std::move(uplink), shared_state,
                                             {worker_index, options.worker_count}));
+  worker->probe_socket_ = std::move(probe_socket);
   const Duration batch_interval = options.routers.empty() ? 0s : options.batch_interval;
   worker->thread_ = std::jthread(std::bind_front(&Worker::run_loop, worker.get()),
                                  worker_index == 0, batch_interval);
@@ -104,18 +113,24 @@ void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Durati
 }
 
 bool Worker::forward_batch(MonotonicTime deadline, int max_read_count) {
-  std::array<pollfd, 4> descriptors{{{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
-                                     {.fd = uplink_->get_descriptor(), .events = POLLIN},
-                                     {.fd = uplink_->get_probe_descriptor(), .events = POLLIN},
-                                     {.fd = state_event_.get(), .events = POLLIN}}};
+  std::array<pollfd, 5> descriptors{
+      {{.fd = tunnel_socket_->get_descriptor(), .events = POLLIN},
+       {.fd = uplink_->get_descriptor(), .events = POLLIN},
+       {.fd = uplink_->get_probe_descriptor(), .events = POLLIN},
+       {.fd = state_event_.get(), .events = POLLIN},
+       {.fd = probe_socket_ ? probe_socket_->get_descriptor() : -1, .events = POLLIN}}};
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - batch_time_);
   poll(descriptors.data(), descriptors.size(), static_cast<int>(timeout.count()));
   batch_time_ = get_border_time();
   if (guard_->record_progress(batch_time_)) {
-    forwarder_.get_counters().count_drop(DropReason::Stall, guard_->take_discarded_count() +
-                                                                tunnel_socket_->discard_queued() +
-                                                                uplink_->discard_queued());
+    forwarder_.get_counters().count_drop(
+        DropReason::Stall, guard_->take_discarded_count() + tunnel_socket_->discard_queued() +
+                               uplink_->discard_queued() +
+                               (probe_socket_ ? probe_socket_->discard_queued() : 0));
     return false;
+  }
+  if (descriptors[4].revents != 0) {
+    receive_host_probes();
   }
   if (descriptors[2].revents != 0) [[unlikely]] {
     uplink_->receive_probes(forwarder_, batch_time_);
@@ -144,6 +159,15 @@ void Worker::finish_batch() {
   overload_guard_.record_read(
       {batch_time_, get_border_time(), tunnel_socket_->has_backlog() || uplink_->has_backlog()},
       [this] { return tunnel_socket_->query_backlog_size() + uplink_->query_backlog_size(); });
+}
+
+void Worker::receive_host_probes() {
+  do {
+    for (const Datagram& datagram : probe_socket_->receive_datagrams()) {
+      forwarder_.handle_tunnel_datagram(datagram, batch_time_);
+    }
+  } while (probe_socket_->has_backlog() && get_border_time() < batch_time_ + kMaxBatchDuration);
+  tunnel_bundler_.flush();
 }
 
 void Worker::receive_tunnel_backlog(std::uint64_t max_read_count) {

@@ -42,6 +42,7 @@ class Worker {
   /// Waits for packets until `deadline` and forwards one batch. Returns whether more may be queued.
   bool forward_batch(MonotonicTime deadline, int max_read_count);
   bool receive_packets(bool reads_tunnel, bool reads_uplink);
+  void receive_host_probes();
   void receive_tunnel_backlog(std::uint64_t max_read_count);
   /// Sends the batch's output.
   void finish_batch();
@@ -49,6 +50,8 @@ class Worker {
 
   std::unique_ptr<StallGuard> guard_;
   std::unique_ptr<DatagramSocket> tunnel_socket_;
+  /// See steer_probes. Null except in the worker with index 0.
+  std::unique_ptr<DatagramSocket> probe_socket_;
   std::unique_ptr<Uplink> uplink_;
   GuardedSink tunnel_sink_;
   Bundler tunnel_bundler_{tunnel_sink_};

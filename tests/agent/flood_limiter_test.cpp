@@ -206,6 +206,25 @@ TEST_F(FloodLimiterTest, LimitEndsAlthoughStrayPacketsArriveInBursts) {
   EXPECT_TRUE(limiter.get_limits().empty());
 }
 
+TEST_F(FloodLimiterTest, LastingFloodDoesNotSaturateAStarvedReaderAgain) {
+  sources = {{{kFloodedAddress, 0}, 2 * kReadRate}};
+  std::size_t max_queue_size = 0;
+  // The reader wakes every 20 ms, for at most 200 packets.
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 20ms) {
+    for (int index = 0; index < 20 * sources[0].packets_per_ms; ++index) {
+      offer_packet(sources[0]);
+    }
+    for (int index = 0; index < 200 && !queue.empty(); ++index) {
+      read_packet();
+    }
+    limiter.update_limits({queue.size()}, current_time += 20ms);
+    max_queue_size = elapsed < 3s ? 0 : std::max(max_queue_size, queue.size());
+  }
+
+  EXPECT_EQ(limiter.get_limits().size(), 1U);
+  EXPECT_EQ(max_queue_size, 0U);
+}
+
 TEST_F(FloodLimiterTest, FloodToAnotherAddressReplacesTheMaximumNumberOfLimits) {
   for (std::uint8_t octet = 10; sources.size() < FloodLimiter::kMaxLimitCount; ++octet) {
     sources.push_back({{Ipv4Address(203, 0, 113, octet), 0}, 20});

@@ -1,1 +1,1 @@
-blocknat_add_test(border DEPENDS blocknat_border blocknat_io)
+blocknat_add_test(border DEPENDS blocknat_border_runtime)

@@ -241,6 +241,20 @@ TEST_F(PathMonitorTest, NeverWithdrawsMoreThanAThirdOfTheBorders) {
   }
 }
 
+TEST_F(PathMonitorTest, CongestedBorderWithdrawsOnlyForLossThatOutlastsTheCongestion) {
+  start_borders(3);
+  Border& border = borders_[1];
+  border.config.is_congested = true;
+  border.monitor.set_config(border.config, time_);
+  border.send_loss = border.uplink_loss = 0.1;
+  run_for(5s);
+  EXPECT_THAT(list_borders(BorderCondition::Lossy), IsEmpty());
+  border.config.is_congested = false;
+  border.monitor.set_config(border.config, time_);
+  run_for(2s);
+  EXPECT_THAT(list_borders(BorderCondition::Lossy), ElementsAre(1));
+}
+
 TEST_F(PathMonitorTest, StallsAndRareLossWithdrawNobody) {
   start_borders(3);
   for (Border& border : borders_) {

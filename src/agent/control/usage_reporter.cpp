@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "agent/overload/overload_summary.h"
 #include "protocol/statistics.h"
 
 namespace blocknat::agent {
@@ -131,7 +132,8 @@ proto::HostUsage UsageReporter::summarize_usage(const HostComponents& host,
     refusal_summary_.record_refusals(vm.config.gateway_id, host.refusal_times.find_times(vm));
   }
   refusal_summary_.add_summary(current_time, host_usage);
-  std::size_t encoded_size = kFieldOverhead + host_usage.ByteSizeLong();
+  std::size_t encoded_size =
+      kFieldOverhead + OverloadSummary::kMaxEncodedSize + host_usage.ByteSizeLong();
   for (proto::VmUsage& usage : usages) {
     encoded_size += usage.ByteSizeLong() + kFieldOverhead;
     if (encoded_size > kMaxStatisticsBytes) {

@@ -68,6 +68,9 @@ void AdmissionControl::handle_border_limit(Ipv4Address source, const tunnel::Flo
                                            MonotonicTime current_time) {
   const std::optional<double> previous_limit = borders_.get_limit();
   borders_.handle_limit(source, limit, current_time);
+  if (limit.limit != 0) {
+    summary_.record_border_overload(source, current_time);
+  }
   if (borders_.get_limit() != previous_limit) {
     publish_limits(current_time);
   }
@@ -143,7 +146,11 @@ void AdmissionControl::publish_limits(MonotonicTime current_time) {
   const std::optional<double> common_limit = get_lower_limit(get_host_limit(), get_border_limit());
   visit_vms_([&](const flow::VmState& state, flow::VmLimits& limits) {
     const VmId vm_id(state.vm_id);
-    const std::optional<double> limit = get_lower_limit(common_limit, find_own_limit(vm_id));
+    const std::optional<double> own_limit = find_own_limit(vm_id);
+    const std::optional<double> limit = get_lower_limit(common_limit, own_limit);
+    if (get_host_limit() || own_limit) {
+      summary_.record_host_overload(current_time);
+    }
     if (!limit) {
       flow::store_shared(limits.overload_end_ns, 0);
       return;

@@ -6,6 +6,7 @@
 
 #include "agent/nat/vm_limiter.h"
 #include "agent/overload/border_limits.h"
+#include "agent/overload/overload_summary.h"
 #include "agent/overload/traffic_meter.h"
 #include "congestion/flow_rate_controller.h"
 #include "congestion/queue_monitor.h"
@@ -70,6 +71,7 @@ class AdmissionControl {
     return get_host_limit() ||
            shared_queue_.monitor.get_backlog_duration() >= congestion::kSampleInterval;
   }
+  const OverloadSummary& get_summary() const { return summary_; }
   /// These two apply to all VMs, in new flows per second.
   std::optional<double> get_border_limit() const { return borders_.get_limit(); }
   std::optional<double> get_host_limit() const { return shared_queue_.controller.get_limit(); }
@@ -96,6 +98,7 @@ class AdmissionControl {
 
   VmVisitor visit_vms_;
   BorderLimits borders_;
+  OverloadSummary summary_;
   TrafficMeter meter_;
   Queue shared_queue_{kSharedQueueGracePeriod};
   /// Only those with a backlog or a limit.

@@ -13,6 +13,11 @@ constexpr std::size_t kMaxPacketsPerCompleteRead = 2;
 /// A flood that is already limited yields to solicited packets down to this fraction of all
 /// packets.
 constexpr std::size_t kMinShareDivisor = 8;
+/// A probe doubles the admitted floods only if they are below this part of the saturating rate,
+/// because a failed probe overflows the queue with other addresses' replies.
+constexpr double kMaxProbedLoad = 1.0 / 8;
+/// That rate counts as 1% higher after each probe interval, since the reader may have been starved.
+constexpr double kSaturatedRateGrowth = 1.01;
 
 }  // namespace
 
@@ -72,6 +77,10 @@ void FloodLimiter::update_limits(QueueState queue, MonotonicTime current_time) {
     }
     if (is_flooded) {
       tighten_limits();
+      saturated_rate_ =
+          static_cast<double>(packet_count_) / to_seconds(current_time - interval_start_time_);
+      probe_packet_count_ = 0;
+      probe_start_time_ = current_time;
     }
   }
   interval_start_time_ = current_time;
@@ -119,11 +128,20 @@ void FloodLimiter::tighten_limits() {
   }
 }
 
-void FloodLimiter::relax_limits(bool is_flooded, MonotonicTime current_time) {
-  const bool is_probe_due = current_time >= next_probe_time_;
-  if (is_probe_due) {
-    next_probe_time_ = current_time + kProbeInterval;
+bool FloodLimiter::take_probe(MonotonicTime current_time) {
+  probe_packet_count_ += undelivered_count_;
+  if (current_time < next_probe_time_) {
+    return false;
   }
+  next_probe_time_ = current_time + kProbeInterval;
+  saturated_rate_ *= kSaturatedRateGrowth;
+  const Duration interval = current_time - std::exchange(probe_start_time_, current_time);
+  return static_cast<double>(std::exchange(probe_packet_count_, 0)) <=
+         kMaxProbedLoad * saturated_rate_ * to_seconds(interval);
+}
+
+void FloodLimiter::relax_limits(bool is_flooded, MonotonicTime current_time) {
+  const bool is_probe_due = take_probe(current_time);
   // One step doubles a target's packets. Each target has an equal share of the maximum.
   const std::size_t max_packet_count = std::max(kMaxPacketsPerCompleteRead * complete_read_count_,
                                                 packet_count_ / (2 * kMinShareDivisor));

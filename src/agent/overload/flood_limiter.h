@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -45,7 +46,8 @@ using LimitedPorts = std::set<std::pair<FloodTarget, std::uint16_t>>;
 ///
 /// A limit starts or tightens after an interval in which the queue did not drain and most packets
 /// reached no VM. It relaxes while the admitted part of the flood hardly queues, and
-/// after each kProbeInterval without a backlog.
+/// after each kProbeInterval without a backlog if it is far below the rate that saturated the
+/// reader.
 class FloodLimiter {
  public:
   static constexpr Duration kInterval = 50ms;
@@ -100,6 +102,8 @@ class FloodLimiter {
   std::size_t get_undelivered_count(FloodTarget target) const;
   bool is_target_flooded(FloodTarget target) const;
   void tighten_limits();
+  /// Returns true if a probe is due, and twice the admitted floods would not saturate the reader.
+  bool take_probe(MonotonicTime current_time);
   /// If `is_flooded`, keeps the limits that tighten_limits will tighten.
   void relax_limits(bool is_flooded, MonotonicTime current_time);
 
@@ -109,6 +113,11 @@ class FloodLimiter {
   bool has_overflowed_ = false;
   std::uint64_t expired_count_ = 0;
   MonotonicTime next_probe_time_;
+  /// The packets per second that the reader handled when it was last saturated.
+  double saturated_rate_ = INFINITY;
+  /// The undelivered packets since the last probe or saturation.
+  std::size_t probe_packet_count_ = 0;
+  MonotonicTime probe_start_time_;
 
   MonotonicTime interval_start_time_;
   std::size_t initial_queue_size_ = 0;

@@ -86,7 +86,9 @@ json::array encode_risks(ApiContext& context, const Request& request,
                          std::span<const BorderSummary> borders) {
   json::array risks;
   if (context.has_caught_up) {
-    for (const ServiceAlert& risk : list_service_risks(context.control_plane, borders)) {
+    for (const ServiceAlert& risk : list_service_risks(
+             context.control_plane, borders,
+             has_access(request.peer->role, Access::Viewer) && is_unlimited(request.scope))) {
       if (!risk.names_gateways || has_access(request.peer->role, Access::Viewer)) {
         risks.emplace_back(json::object{{"name", risk.name}, {"message", risk.message}});
       }

@@ -216,10 +216,12 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
       .are_borders_isolated = are_borders_isolated(context.control_plane, borders),
       .unannounced_addresses = AnnouncedPrefixes(borders).list_missing_addresses(gateway),
       .border_drops = collect_border_drops(context.get_leases(), vm, borders),
+      .names_vms = has_access(request.peer->role, Access::Viewer) && is_unlimited(request.scope),
       .has_leader = !cluster.leader.empty(),
       .is_host_connected =
           context.control_plane.get_host_status(HostId(vm.host_uid())).is_connected,
       .do_new_addresses_need_probation = context.get_leases().do_new_addresses_need_probation()};
+  input.overloads.add_host(context.control_plane, context.require_resource<proto::Host>(vm.host()));
   request.parameters["vm"] = vm.name();
   VmScope selected;
   select_scope(context, request, count_ports, [&](VmScope scope) { selected = std::move(scope); });

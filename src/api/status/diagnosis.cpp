@@ -110,10 +110,8 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
                     "or move them.",
                     input.vm.host())}},
       {"overloaded",
-       {"the host's agent had more packets than it could translate",
-        fmt::format("Find the heavy VMs with `blocknat top --host {}`, then set "
-                    "max_connection_rate_per_vm or give the agent more CPU.",
-                    input.vm.host())}},
+       {"its host or a border was overloaded, and the VM was among those that opened the most",
+        "Follow the runbook entry for BlocknatOverloaded."}},
       {"block_probation", explain_probation(input)},
       {"stream_hold",
        {"the VM's ports toward the destination were reserved for other VMs' UDP or ICMP streams, "
@@ -186,6 +184,20 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
          input.vm.guest_id().empty()
              ? "Start the VM, or correct its `interface`."
              : "Start the VM, and label its device with `blocknat attach`."});
+  }
+}
+
+void check_overloads(const DiagnosisInput& input, Findings& findings) {
+  for (const auto& [code, kind, nodes] :
+       {std::tuple{"host_overloaded", "Host", &input.overloads.hosts},
+        {"border_limit", "Border", &input.overloads.borders}}) {
+    if (!nodes->empty()) {
+      findings.push_back(
+          {false, code,
+           fmt::format("{} {} was overloaded in the last minute, and the busiest VMs were limited.",
+                       kind, summarize_items(describe_overloads(*nodes, input.names_vms))),
+           "Follow the runbook entry for BlocknatOverloaded."});
+    }
   }
 }
 
@@ -297,8 +309,9 @@ std::string describe_refusal(const DiagnosisInput& input, const std::string& rea
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {
   Findings findings;
-  for (const auto run_check : {check_control_plane, check_host, check_suspension, check_routing,
-                               check_address_probes, check_pool, check_refusals, check_drops}) {
+  for (const auto run_check :
+       {check_control_plane, check_host, check_overloads, check_suspension, check_routing,
+        check_address_probes, check_pool, check_refusals, check_drops}) {
     run_check(input, findings);
   }
   std::ranges::sort(findings, {}, [](const Finding& finding) {

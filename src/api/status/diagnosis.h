@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/status/border_drops.h"
+#include "api/status/overload_report.h"
 #include "controller/interface/control_plane.h"
 #include "protocol/diagnostics.pb.h"
 
@@ -23,6 +24,10 @@ struct DiagnosisInput {
   /// The gateway's addresses that no border announces.
   std::vector<std::string> unannounced_addresses;
   BorderDrops border_drops;
+  /// As the VM's host reports them.
+  OverloadReport overloads;
+  /// The caller may see other tenants' VMs.
+  bool names_vms = false;
   bool has_leader = true;
   bool is_host_connected = true;
   /// See LeaseMap::do_new_addresses_need_probation.

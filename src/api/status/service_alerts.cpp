@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "api/status/overload_report.h"
 #include "api/status/routing_summary.h"
 #include "protocol/diagnostics.pb.h"
 
@@ -156,7 +157,8 @@ std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_
 }
 
 std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_plane,
-                                             std::span<const BorderSummary> borders) {
+                                             std::span<const BorderSummary> borders,
+                                             bool names_vms) {
   std::vector<std::string> low_pools;
   std::vector<std::string> reduced_floors;
   for (const proto::Gateway& gateway : control_plane.get_state().get_resources().get_gateways()) {
@@ -169,13 +171,16 @@ std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_p
     }
   }
   std::vector<std::string> small_tables;
-  std::vector<std::string> overloaded_borders;
+  OverloadReport overloads;
+  for (const proto::Host& host : control_plane.get_state().get_resources().get_hosts()) {
+    overloads.add_host(control_plane, host);
+  }
   for (const BorderSummary& border : borders) {
     if (border.health.excluded_address_count() != 0) {
       small_tables.push_back(border.border->name());
     }
     if (border.health.is_overloaded()) {
-      overloaded_borders.push_back(border.border->name());
+      overloads.borders.try_emplace(border.border->name());
     }
   }
   Alerts risks;
@@ -193,8 +198,16 @@ std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_p
   add_risk("FastPathBlocksExceeded",
            "borders forward some addresses in user space, because --fast-path-blocks is too low",
            small_tables, false);
-  add_risk("BorderOverloaded", "borders dropped packets under overload in the last minute",
-           overloaded_borders, false);
+  for (const auto& [name, kind, nodes] :
+       {std::tuple{"BorderOverloaded", "borders", &overloads.borders},
+        {"HostOverloaded", "hosts", &overloads.hosts}}) {
+    if (!nodes->empty()) {
+      risks.push_back(
+          {.name = name,
+           .message = fmt::format("{} were overloaded in the last minute: {}", kind,
+                                  summarize_items(describe_overloads(*nodes, names_vms)))});
+    }
+  }
   return risks;
 }
 

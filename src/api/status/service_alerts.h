@@ -28,9 +28,11 @@ struct ServiceAlert {
 std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_plane,
                                               std::span<const BorderSummary> borders);
 
-/// Returns the risks that refuse no connection yet, and leave the cluster healthy.
+/// Returns the risks, which leave the cluster healthy: they refuse no connection yet, or only those
+/// of the VMs that cause them. Only a viewer may get `names_vms`.
 std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_plane,
-                                             std::span<const BorderSummary> borders);
+                                             std::span<const BorderSummary> borders,
+                                             bool names_vms);
 
 /// Returns whether no border is connected, but a connected host still reaches one that forwards.
 bool are_borders_isolated(controller::ControlPlane& control_plane,

@@ -92,6 +92,7 @@ class SharedState {
   UnverifiableDatagramLog& get_unverifiable_datagrams() { return unverifiable_datagrams_; }
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
   FlowRateLimits& get_flow_rate_limits() { return flow_rate_limits_; }
+  const FlowRateLimits& get_flow_rate_limits() const { return flow_rate_limits_; }
 
   /// A border is idle while none of its workers, nor its fast path, forwards inbound packets.
   void set_idle(bool is_idle) { is_idle_.store(is_idle, std::memory_order_relaxed); }

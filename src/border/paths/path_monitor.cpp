@@ -253,6 +253,10 @@ void PathMonitor::update_notices(Peer& peer, MonotonicTime current_time) {
 }
 
 void PathMonitor::update_claim(std::span<Peer* const> references, MonotonicTime current_time) {
+  if (config_.is_congested && !claims_loss_) {
+    std::ranges::for_each(peers_, [](Peer& peer) { peer.loss.reset_window(); });
+    std::ranges::for_each(uplinks_, &LossDetector::reset_window);
+  }
   const auto is_lossy = [](const Peer* peer) { return peer->loss.is_lossy(); };
   const auto is_clean = [](const Peer& peer) {
     return peer.is_answering() && peer.loss.has_full_window() && peer.loss.is_clean();

@@ -35,6 +35,9 @@ struct PathConfig {
   bool has_traffic = false;
   /// This border hears a controller and no peer's gossip, as after a crash of all peers.
   bool hears_other_nodes = false;
+  /// One of its own queues has a backlog, which explains lost probes. A withdrawal would only
+  /// overload the other borders.
+  bool is_congested = false;
 
   bool operator==(const PathConfig&) const = default;
 };

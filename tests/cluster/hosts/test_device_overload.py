@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import subprocess
+import threading
 import time
 
 import pytest
@@ -15,6 +16,7 @@ from dev_cluster import wait_until
 from tcp_pairs import SERVER_ADDRESS
 
 UDP_SEGMENT = 103
+SO_SNDBUFFORCE = 32
 BLOCKING_CALLS = "socket,bind,sendto,sendmsg,ioctl,close,openat,fsync,fdatasync,vfork"
 NEW_FLOW_SENDER = """
 import itertools, socket
@@ -124,7 +126,50 @@ def test_new_flows_that_saturate_the_kernel_path_are_refused(create_cluster):
     # The first 40 rounds give the agent time to react.
     results = [send_after_new_flows() for _ in range(60)][40:]
     assert all(results), f"the established flow lost {results.count(False)} of {len(results)} requests"
+    cluster.run_in("host-0", *"tc qdisc delete dev eth0 root".split())
     assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") > 0
+
+
+@pytest.mark.parametrize("node, risk", [("host-0", "HostOverloaded"), ("border-0", "BorderOverloaded")])
+def test_full_link_refuses_only_the_busy_vm_and_is_named(cluster, node, risk):
+    declare_vm(cluster, "quiet", "10.0.0.1", "port0")
+    declare_vm(cluster, "busy", "10.0.0.2", "port1")
+    quiet_flow = UdpFlow.open(cluster, "quiet")
+    busy_socket = UdpFlow.open(cluster, "busy").client
+    device = "eth0" if node == "host-0" else "uplink"
+    # Otherwise the queue fills the socket's send buffer, which slows the sender down.
+    busy_socket.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 16 << 20)
+    cluster.run_in(node, *f"tc qdisc add dev {device} root tbf rate 800kbit burst 16kb limit 16kb".split())
+    server_ports = itertools.cycle(range(2000, 60000))
+    stop_event = threading.Event()
+
+    def open_flows():
+        while not stop_event.wait(0.01):
+            for _ in range(60):
+                busy_socket.sendto(b"request", (SERVER_ADDRESS, next(server_ports)))
+
+    def find_risk():
+        return next((entry["message"] for entry in cluster.get_json("status")["risks"] if entry["name"] == risk), "")
+
+    def list_findings(vm_name):
+        return {entry["code"]: entry["message"] for entry in cluster.get_json("diagnose", "vm", vm_name)["findings"]}
+
+    sender = threading.Thread(target=open_flows)
+    sender.start()
+    try:
+        wait_until(lambda: find_risk().endswith(f": {node} (by busy)"), description="the risk in the status")
+        wait_until(lambda: all(quiet_flow.passes_request() for _ in range(50)), description="an end of the losses")
+        UdpFlow.open(cluster, "quiet")
+    finally:
+        stop_event.set()
+        sender.join()
+    cluster.run_in(node, *f"tc qdisc delete dev {device} root".split())
+
+    assert "overloaded" in list_findings("busy")
+    assert "overloaded" not in list_findings("quiet")
+    assert any(f"{node} (by busy)" in message for message in list_findings("quiet").values())
+    assert cluster.get_metric("border-0", "blocknat_border_condition", condition="healthy") == 1
+    wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_flow_rate_limit") == 0)
 
 
 @pytest.mark.exclusive
