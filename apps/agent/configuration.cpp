@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "agent_runtime/tunnel_port.h"
 #include "base/default_ports.h"
 #include "io/device/underlay_links.h"
 #include "packet/headers.h"
@@ -69,6 +70,25 @@ Result<std::uint32_t> compute_tunnel_mtu(Ipv4Address underlay_address) {
   return std::min(*mtu, kMaxIpv4PacketLength) - tunnel::kEncapsulationOverhead;
 }
 
+/// Only the fast path can assign the tunnel's packets to a socket with another port.
+Status set_socket_port(std::uint16_t port, Configuration& configuration) {
+  const bool has_fast_path = configuration.fast_path_mode != fastpath::Mode::Off;
+  if (port == 0 && has_fast_path) {
+    port = choose_socket_port(configuration.underlay);
+  }
+  if (port == 0 || port == configuration.underlay.port) {
+    return {};
+  }
+  if (!has_fast_path) {
+    return make_error("--socket-port {} needs the fast path", port);
+  }
+  spdlog::info("sharing the tunnel's port={} through socket_port={}", configuration.underlay.port,
+               port);
+  configuration.underlay.port = configuration.fast_path.socket_port = port;
+  configuration.fast_path_mode = fastpath::Mode::On;
+  return {};
+}
+
 }  // namespace
 
 Result<Configuration> load_configuration(const AgentOptions& options) {
@@ -96,6 +116,7 @@ Result<Configuration> load_configuration(const AgentOptions& options) {
   } else if (options.fast_path_mode == fastpath::Mode::On) {
     return make_error("--fast-path on excludes --link and repeated --credentials");
   }
+  BLOCKNAT_RETURN_IF_ERROR(set_socket_port(options.socket_port, configuration));
   return configuration;
 }
 

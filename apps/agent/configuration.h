@@ -13,6 +13,7 @@ struct Configuration {
   /// One for each host.
   std::vector<TlsContext> credentials;
   std::vector<Endpoint> controllers;
+  /// Of the tunnel socket. `fast_path` has the tunnel's own endpoint, whose port may differ.
   Endpoint underlay;
   std::optional<Endpoint> link;
   Endpoint metrics;

@@ -24,6 +24,10 @@ void add_agent_options(CLI::App& app, AgentOptions& options) {
   app.add_option("--underlay", options.underlay,
                  "Local ADDRESS[:PORT] of the tunnel, as declared for this host")
       ->required();
+  app.add_option("--socket-port", options.socket_port,
+                 "UDP port to bind if an overlay network has the tunnel's; needs the fast path "
+                 "(default: 16081 beside OVN)")
+      ->check(CLI::Range(1, 65535));
   app.add_option("--link", options.link, "Local ADDRESS[:PORT] for stand-in VMs");
   app.add_option("--vm-mtu", options.translator.vm_mtu, "MTU of the VMs' interfaces")
       ->check(CLI::Range(576, 65535))

@@ -19,6 +19,8 @@ struct AgentOptions {
   std::vector<std::filesystem::path> additional_credentials;
   std::vector<std::string> controllers;
   std::string underlay;
+  /// 0 for the result of choose_socket_port.
+  std::uint16_t socket_port = 0;
   /// Empty without stand-in VMs.
   std::string link;
   /// Empty for flows.jsonl in the data directory.

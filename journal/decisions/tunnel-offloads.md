@@ -47,3 +47,19 @@ The reproducer of N262 now loses nothing, on the same host and on another.
 The pair's program checks the port's version and the guest's watch again, since a guest can change while segments are queued (P1). Commit 967fd65 had the agent
 poll counters to notice a broken pair, and so stopped merging with the agent. Here the first program records when a segment entered, and the second clears that.
 After 50 ms without a clearing, replies bypass the pair, with or without an agent. UDP is not merged: that failed on Linux 6.1, and VXLAN does not do it by default.
+
+## Port 6081
+
+OVN's Geneve socket binds the port on every address, so one of the two could not start.
+
+| Option | Result |
+| --- | --- |
+| Another default port for hosts | It breaks the firewalls of existing regions. |
+| Rewriting the port in the program | The host's firewall would need a rule for the second port. |
+| An `sk_lookup` program | It cannot read the payload, so a border that is also an OVN chassis would lose OVN's packets. |
+| **`bpf_sk_assign` for frames with our option class** | Chosen, from 967fd65. Without a socket they are dropped, and do not reach the overlay. |
+
+A Geneve device makes Linux merge our TCP segments too, from any sender. Both the program and `OffloadExpander` had assumed that a frame from a border's
+socket has a complete inner checksum, which no longer holds then.
+
+The development kernel has no Geneve, so the test uses a VXLAN socket there. It ran with a real Geneve device on Linux 6.1, through `scripts/test-oldest-kernel`.

@@ -45,6 +45,8 @@ class FastPathDriver {
   /// Returns nothing while the programs are loading, and an error if the mode requires them and
   /// they have failed to load.
   const std::optional<Status>& get_load_status() const { return load_status_; }
+  /// The tunnel socket may have another port.
+  Endpoint get_underlay() const { return fast_path_.get_underlay(); }
   /// Returns how long ago the flow event that the core is passing on has happened.
   Duration get_event_age() const { return event_age_; }
   void visit_first_packets(const FirstPacketVisitor& visit) const;

@@ -28,8 +28,11 @@ Status check_host_ready(const HostAgent& host, Endpoint underlay) {
 }
 
 Status check_ready(const MonitoredComponents& components) {
+  const Endpoint underlay = components.fast_path != nullptr
+                                ? components.fast_path->get_underlay()
+                                : components.tunnel.get_local_endpoint();
   for (const auto& host : components.core.get_hosts()) {
-    BLOCKNAT_RETURN_IF_ERROR(check_host_ready(*host, components.tunnel.get_local_endpoint()));
+    BLOCKNAT_RETURN_IF_ERROR(check_host_ready(*host, underlay));
   }
   if (components.fast_path != nullptr) {
     BLOCKNAT_RETURN_IF_ERROR(

@@ -78,6 +78,7 @@ class AgentFastPath {
   /// Sets these fields of VmAttachment. A port without a MAC address gets none before refresh_vm.
   void set_forwarding(VmId vm_id, bool may_forward, MonotonicTime reply_deadline);
 
+  Endpoint get_underlay() const { return options_.underlay; }
   BorderRoutes& get_border_routes() { return border_routes_; }
   void set_host_id(HostId host_id) { settings_.host_id = host_id.get_value(); }
   /// After `deadline`, the programs refuse the connections for which they need the daemon.
