@@ -33,7 +33,7 @@ floor with `stream_hold`. In a pool of floors only, a peer that ignores unreacha
 Four of the extended runs were tried once. Two failed, both with stalls for over a quarter of their time, and neither with a wrong delivery:
 
 - `streams_after_second_revocation` (N360, both paths, 2 of 2 later runs): each ping that changed its port did so at the reload, during its probation.
-  `VerifiedFlows` is not handed over. The audit is right, and keeps failing.
+  `VerifiedFlows` was not handed over. The audit was right: [N360](../holds/N360-verified-ping-lost-at-restart.md).
 - `streams_during_flooded_probation-on` (N361): 55 of 374, 12 of 859 and 23 of 578 replies beside the flood were lost in three later runs, each time
   in one burst. `RcvbufErrors`, sampled every 20 ms in the third run, rose at that moment. `FloodLimiter` relaxes a limit until a backlog appears, and
   `ReceiveQueuePolicy` has by then reduced the buffer to 2 MB, which a stop of 50 ms and a wait for a CPU overflow. The cycle took 4 s.

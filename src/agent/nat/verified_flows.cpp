@@ -1,6 +1,8 @@
 #include "agent/nat/verified_flows.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 namespace blocknat::nat {
 namespace {
@@ -12,6 +14,27 @@ constexpr std::int32_t kRequestTimeoutMs = 30'000;
 constexpr std::size_t kMaxTupleCount = 4096;
 constexpr std::size_t kMaxRequestsPerTuple = 128;
 constexpr std::uint32_t kMaxProbeCount = 128;
+/// A larger table would take too long to search for a predecessor's pings.
+constexpr std::uint32_t kMaxRestoredBucketCount = 16384;
+
+/// The last request of a ping, in the words of its Held record that TCP would use.
+struct SavedEcho {
+  std::uint32_t digest_words[2];
+  std::uint32_t time_ms;
+  std::uint32_t private_address;
+  std::uint16_t private_port;
+  std::uint16_t guest_tag;
+};
+static_assert(sizeof(SavedEcho) == (flow::kStartTimeWord - flow::kFirstQueryWord) * 4);
+
+/// Never 0. Unlike an epoch, it does not recur within a request's timeout.
+std::uint16_t get_guest_tag(const flow::VmState& state) {
+  return static_cast<std::uint16_t>(state.guest_generation | 0x8000);
+}
+
+void* find_saved_echo(flow::Flow& record) {
+  return &flow::view_tracked_words(record).values[flow::kFirstQueryWord];
+}
 
 }  // namespace
 
@@ -53,6 +76,71 @@ void VerifiedFlows::add_request(Tuple& tuple, flow::Context& context, std::uint6
   tuple.flow.control.time_ms = context.get_time_ms();
   set_state(tuple, FlowState::Opening);
   context.flow = tuple.flow;
+  if (tuple.flow.protocol == IpProtocol::Icmp) {
+    save_echo(tuple);
+  }
+}
+
+void VerifiedFlows::save_echo(const Tuple& tuple) const {
+  flow::Context context = tables_.make_context();
+  context.key = tuple.flow.get_key(kInbound);
+  const Request& request = tuple.requests.back();
+  SavedEcho echo{{},
+                 request.time_ms,
+                 request.private_address,
+                 request.private_port,
+                 get_guest_tag(tables_.get_state())};
+  std::memcpy(echo.digest_words, &request.digest, sizeof request.digest);
+  if (flow::find_flow<kInbound>(context, tables_.get_state())) {
+    std::memcpy(find_saved_echo(*flow::find_record(context, context.slot)), &echo, sizeof echo);
+  }
+}
+
+void VerifiedFlows::restore_echoes() {
+  if (!std::exchange(may_have_saved_echoes_, false) ||
+      tables_.get_total_bucket_count() > kMaxRestoredBucketCount) {
+    return;
+  }
+  for (const std::uint32_t table : {0U, 1U}) {
+    for (const flow::Bucket& bucket : tables_.get_buckets(table)) {
+      visit_used_records(bucket, [&](std::uint32_t index) {
+        if (bucket.flows[index].protocol == IpProtocol::Icmp) {
+          restore_echo(bucket.flows[index]);
+        }
+      });
+    }
+  }
+}
+
+void VerifiedFlows::restore_echo(flow::Flow record) {
+  SavedEcho echo{};
+  std::memcpy(&echo, find_saved_echo(record), sizeof echo);
+  const flow::Control control = record.control;
+  if ((control.state != FlowState::Held && control.state != FlowState::Foreign) ||
+      (control.flags & flow::kHasVerifiedEcho) == 0 ||
+      control.guest_epoch != tables_.get_state().guest_epoch ||
+      echo.guest_tag != get_guest_tag(tables_.get_state()) ||
+      has_expired(IpProtocol::Icmp, echo.time_ms) || tuples_.size() == kMaxTupleCount ||
+      tuples_.contains(record.get_key(kInbound))) {
+    return;
+  }
+  Tuple& tuple = tuples_[record.get_key(kInbound)];
+  tuple.flow = {.control = {.time_ms = echo.time_ms},
+                .lease_id = record.lease_id,
+                .private_address = echo.private_address,
+                .private_port = echo.private_port};
+  flow::set_public_key(tuple.flow, record.get_key(kInbound));
+  tuple.requests.push_back({0, echo.time_ms, echo.private_address, echo.private_port});
+  std::memcpy(&tuple.requests.back().digest, echo.digest_words, sizeof echo.digest_words);
+  // Of two tuples that one socket has had, the later one continues.
+  Tuple*& current = flows_[tuple.flow.get_key(kOutbound)];
+  if (current == nullptr || current->flow.control.get_age_ms(echo.time_ms) > 0) {
+    if (current != nullptr) {
+      set_state(*current, FlowState::Free);
+    }
+    current = &tuple;
+    set_state(tuple, FlowState::Opening);
+  }
 }
 
 VerifiedFlows::Tuple* VerifiedFlows::continue_flow(flow::Context& context) {
@@ -169,6 +257,9 @@ void VerifiedFlows::set_state(Tuple& tuple, FlowState state) {
 }
 
 bool VerifiedFlows::record_reply(flow::Context& context, std::uint64_t digest) {
+  if (context.key.protocol == IpProtocol::Icmp) {
+    restore_echoes();
+  }
   const auto entry = tuples_.find(context.key);
   const OwnedRange* const range = ports_.find_range(context.lease_id);
   if (entry == tuples_.end() || entry->second.flow.lease_id != context.lease_id ||
@@ -239,6 +330,7 @@ void VerifiedFlows::end_all_flows(FlowEvent event) {
     end_flow(tuple, event);
   }
   tuples_.clear();
+  may_have_saved_echoes_ = false;
 }
 
 bool VerifiedFlows::visit_flows(const std::function<bool(const flow::Flow&)>& visit) const {

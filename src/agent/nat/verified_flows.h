@@ -15,16 +15,23 @@ namespace blocknat::nat {
 /// still be sending. A packet is delivered only if it has the digest of a recent request.
 ///
 /// The table has only a Held record of each tuple. So the kernel program leaves these packets to
-/// the agent, and the tuple stays held after the agent has forgotten the requests.
+/// the agent, and the tuple stays held after the agent has forgotten the requests. The record of a
+/// ping also has its socket and last request, from which a successor continues it.
 class VerifiedFlows {
  public:
   VerifiedFlows(HostServices& host, const FlowTables& tables, PortPool& ports)
-      : host_(host), tables_(tables), ports_(ports) {}
+      : host_(host),
+        tables_(tables),
+        ports_(ports),
+        may_have_saved_echoes_(tables.get_state().vm_id != 0) {}
 
   /// Records the request in `context`, which admit_flow has accepted. After Opened, `context.flow`
   /// has its translation.
   flow::OpenResult record_request(flow::Context& context, std::uint64_t digest);
-  bool has_flow(const flow::Key& private_key) const { return flows_.contains(private_key); }
+  bool has_flow(const flow::Key& private_key) {
+    restore_echoes();
+    return flows_.contains(private_key);
+  }
   /// Like record_request, but only on the socket's current tuple, whose probation may have ended.
   /// Returns false if there is none.
   bool continue_echo(flow::Context& context, std::uint64_t digest);
@@ -73,6 +80,10 @@ class VerifiedFlows {
   /// Restarts the hold of the record in `context.slot`, or adds one for `context.flow`.
   bool hold_tuple(flow::Context& context, bool may_be_foreign) const;
   void add_request(Tuple& tuple, flow::Context& context, std::uint64_t digest);
+  void save_echo(const Tuple& tuple) const;
+  /// Continues a predecessor's pings. Only the first call reads the table.
+  void restore_echoes();
+  void restore_echo(flow::Flow record);
   /// Returns false if the limit on tuples is reached, and each has a live flow.
   bool make_room();
   void start_flow(Tuple& tuple, const flow::Context& context);
@@ -88,6 +99,7 @@ class VerifiedFlows {
   /// By private key.
   std::map<flow::Key, Tuple*, KeyOrder> flows_;
   std::int32_t live_count_ = 0;
+  bool may_have_saved_echoes_;
 };
 
 }  // namespace blocknat::nat

@@ -132,6 +132,34 @@ TEST_F(VerifiedFlowTest, RunningPingKeepsItsEndpointUntilItsLeaseEnds) {
   EXPECT_NE(find_lease(exchange_echo()), lease.id);
 }
 
+TEST_F(VerifiedFlowTest, RunningPingSurvivesARestartButNotItsGuest) {
+  const auto send_request = [&](std::uint16_t sequence) {
+    const auto request = send_outbound(
+        vm, make_echo_packet({kVmAddress, kServer.address, IcmpType::EchoRequest, 7, sequence}));
+    return parse_valid_packet(request.value()).source;
+  };
+  const Endpoint endpoint = send_request(0);
+  const auto send_reply = [&](std::uint16_t sequence) {
+    return send_inbound(make_echo_packet(
+        {kServer.address, endpoint.address, IcmpType::EchoReply, endpoint.port, sequence}));
+  };
+  for (std::uint16_t sequence = 1; sequence <= 5; ++sequence) {
+    restart_translator();
+    ASSERT_EQ(send_request(sequence), endpoint);
+    restart_translator();
+    EXPECT_EQ(parse_valid_packet(send_reply(sequence).value().packet).destination,
+              Endpoint(kVmAddress, 7));
+    EXPECT_FALSE(send_reply(sequence + 1));
+  }
+
+  send_request(6);
+  translator->remove_vm(vm_ids.at(vm), current_time);
+  update_vm(make_vm_config(vm));
+  restart_translator();
+  EXPECT_FALSE(send_reply(6));
+  EXPECT_NE(send_request(7), endpoint);
+}
+
 TEST_F(VerifiedFlowTest, RefusesWhatIsNoStandardQuery) {
   EXPECT_FALSE(send_datagram(vm, 1, kResolver));
   EXPECT_FALSE(send_query({.flags = 0x28}));
