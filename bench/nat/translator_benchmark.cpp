@@ -62,8 +62,8 @@ std::span<Connection> sample_connections(std::vector<Connection>& connections, R
 }
 
 /// Data segments on uniformly chosen flows, which is the worst case for the caches.
-void measure_established_packet(benchmark::State& state) {
-  Workload workload({});
+void measure_established_packet(benchmark::State& state, bool are_tables_shared) {
+  Workload workload({.are_tables_shared = are_tables_shared});
   std::vector<Connection> connections = workload.open_connections(state.range(0));
   // The last resize ends meanwhile.
   workload.advance_time(1s);
@@ -78,7 +78,12 @@ void measure_established_packet(benchmark::State& state) {
     timer.record_iteration(workload.take_translator_time(), 2 * kGroupSize);
   }
 }
-BENCHMARK(measure_established_packet)
+BENCHMARK_CAPTURE(measure_established_packet, shared, true)
+    ->Name("shared_table_packet")
+    ->Arg(40'000)
+    ->UseManualTime()
+    ->Iterations(get_iteration_count(10'000, 400));
+BENCHMARK_CAPTURE(measure_established_packet, private, false)
     ->Name("established_packet")
     ->Arg(1000)
     ->Arg(40'000)
@@ -87,8 +92,8 @@ BENCHMARK(measure_established_packet)
     ->Iterations(get_iteration_count(10'000, 400));
 
 /// SYNs on a host that replaces 2,560 of its flows each second, so that it also has 150,000 holds.
-void measure_new_flow(benchmark::State& state) {
-  Workload workload({});
+void measure_new_flow(benchmark::State& state, bool are_tables_shared) {
+  Workload workload({.are_tables_shared = are_tables_shared});
   std::vector<Connection> connections = workload.open_connections(state.range(0));
   Random random(2);
   const auto replace_connections = [&] {
@@ -110,7 +115,12 @@ void measure_new_flow(benchmark::State& state) {
     timer.record_iteration(replace_connections(), kGroupSize);
   }
 }
-BENCHMARK(measure_new_flow)
+BENCHMARK_CAPTURE(measure_new_flow, shared, true)
+    ->Name("shared_table_flow")
+    ->Arg(40'000)
+    ->UseManualTime()
+    ->Iterations(get_iteration_count(5000, 600));
+BENCHMARK_CAPTURE(measure_new_flow, private, false)
     ->Name("new_flow")
     ->Arg(40'000)
     ->Arg(1'000'000)

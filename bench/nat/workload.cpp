@@ -75,7 +75,8 @@ Workload::Workload(const WorkloadOptions& options)
   TranslatorSink& sink = *this;
   for (std::uint32_t host = 0; host < options.host_count; ++host) {
     Translator& translator = *translators_.emplace_back(std::make_unique<Translator>(
-        TranslatorOptions{.seed = random_()}, stores_.emplace_back(), sink, current_time_));
+        TranslatorOptions{.seed = random_()}, stores_.emplace_back(options.are_tables_shared), sink,
+        current_time_));
     for (std::uint32_t vm = 0; vm < options.vms_per_host; ++vm) {
       const GatewayId gateway_id(1 + vm * options.gateways_per_host / options.vms_per_host);
       translator.set_gateway({.id = gateway_id}, current_time_);

@@ -22,6 +22,8 @@ struct WorkloadOptions {
   /// Destinations are drawn with Zipf exponent 1.1, and a host's VMs with exponent 1.
   std::uint32_t destination_count = 10000;
   bool records_call_times = false;
+  /// The translators act as if kernel programs used their tables too.
+  bool are_tables_shared = false;
 };
 
 /// The endpoints' view of one TCP connection.

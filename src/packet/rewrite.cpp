@@ -6,18 +6,33 @@
 #include "packet/checksum.h"
 
 namespace blocknat {
+namespace {
+
+/// `length` is a multiple of 4. Unlike sum_bytes, this has no set-up for long data.
+std::uint16_t sum_header(const std::uint8_t* header, std::size_t length) {
+  std::uint64_t sum = 0;
+#pragma clang loop vectorize(disable) unroll(disable)
+  for (std::size_t offset = 0; offset < length; offset += sizeof(std::uint32_t)) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, header + offset, sizeof word);
+    sum += word;
+  }
+  return fold_checksum(sum);
+}
+
+}  // namespace
 
 void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
                         std::uint16_t max_segment_size) {
   auto& tcp = view_header<TcpHeader>(header);
-  const std::span bytes(header, std::max<std::size_t>(tcp.get_header_length(), sizeof tcp));
   const TcpOptionOffsets offsets = find_tcp_options(header, tcp.get_header_length());
   if (shift.is_zero() &&
       (offsets.max_segment_size == 0 ||
        read_half_word(header, offsets.max_segment_size + 2U) <= max_segment_size)) {
     return;
   }
-  const std::uint16_t old_sum = fold_checksum(sum_bytes(bytes));
+  const std::size_t length = std::max<std::size_t>(tcp.get_header_length(), sizeof tcp);
+  const std::uint16_t old_sum = sum_header(header, length);
   if (tcp.flags & kTcpSyn) {
     clamp_segment_size(header, offsets, max_segment_size);
   }
@@ -26,7 +41,7 @@ void rewrite_tcp_header(std::uint8_t* header, EndpointRole role, TcpShift shift,
   } else {
     shift_acknowledged_numbers(header, offsets, shift);
   }
-  if (const std::uint16_t sum = fold_checksum(sum_bytes(bytes)); sum != old_sum) {
+  if (const std::uint16_t sum = sum_header(header, length); sum != old_sum) {
     tcp.checksum = apply_checksum_delta(tcp.checksum, get_checksum_delta(old_sum, sum));
   }
 }

@@ -78,6 +78,9 @@ struct Context {
   uint32_t echo_digest;
   /// A hint for open_flow: the first result of find_next_probe, or 0.
   uint32_t first_probe;
+  /// An optional copy of VmState::hash_seed, with which the compiler computes each hash once.
+  bool has_hash_seed;
+  uint64_t hash_seed;
 #endif
 
   // Results.
@@ -136,6 +139,15 @@ inline void signal_agent(const Context& context) {
   context.view->listener->handle_signal();
 }
 #endif
+
+constexpr uint64_t get_hash_seed([[maybe_unused]] const Context& context, const VmState& vm) {
+#ifndef __bpf__
+  if (context.has_hash_seed) {
+    return context.hash_seed;
+  }
+#endif
+  return vm.hash_seed;
+}
 
 /// Like replace_shared and add_shared. The only writer needs no atomic operation, but its stores
 /// keep their order, because it may be killed between any two.

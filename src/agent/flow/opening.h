@@ -131,8 +131,9 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
   if (!copy_range(entry, range)) {
     return kUnusable;
   }
-  const Key key = make_public_key(*context, compute_destination_hash(context->key, vm->hash_seed),
-                                  range, position);
+  const Key key = make_public_key(
+      *context, compute_destination_hash(context->key, get_hash_seed(*context, *vm)), range,
+      position);
   if (skips_used_port != 0 && is_port_used(*vm, key)) {
     return kSkipped;
   }

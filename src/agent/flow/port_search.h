@@ -123,7 +123,7 @@ constexpr uint32_t get_position(const PortSearch& search, uint32_t index) {
 
 inline SearchStage get_first_stage(const Key& key, const VmState& vm) {
   // TCP detects a collision, and then obtains more ports. It does not search a large, crowded pool.
-  constexpr uint32_t kMinCrowdedFlowCount = 256;
+  constexpr uint32_t kMinCrowdedFlowCount = 192;
   const auto live_count = static_cast<uint32_t>(load_shared(vm.live_count));
   const bool is_crowded = key.protocol == IpProtocol::Tcp && live_count >= kMinCrowdedFlowCount &&
                           3 * live_count > 2 * load_shared(vm.tcp_port_count);
@@ -221,22 +221,6 @@ inline OpenResult open_flow(Context& context, const VmState& vm,
   }
   return search.result;
 }
-
-#ifndef __bpf__
-/// The common case of open_flow: its step `context.first_probe`. After false, nothing has changed
-/// but the VM's limits, and the caller calls open_flow.
-inline bool open_flow_on_first_port(Context& context, const VmState& vm) {
-  PortSearch search{.result = OpenResult::NeedsPort};
-  const auto stage = static_cast<uint32_t>(get_first_stage(context.key, vm));
-  if (context.first_probe >= kMaxProbeCount || admit_flow(&context) == 0 ||
-      is_near_destination_limit(context, vm) || start_search_stage(&context, &search, stage) == 0) {
-    return false;
-  }
-  const uint32_t probe = search.skips_used_ports ? context.first_probe : 0;
-  try_port(&context, &search, get_probe_index(context, search, probe));
-  return search.result == OpenResult::Opened;
-}
-#endif
 
 // NOLINTEND(misc-definitions-in-headers)
 

@@ -92,7 +92,7 @@ BLOCKNAT_FLOW_INLINE inline bool commit_control(Context& context, Flow& record, 
 template <typename Predicate>
 [[gnu::always_inline]] inline Slot search_private_entries(const Context& context, const VmState& vm,
                                                           uint32_t table, Predicate is_match) {
-  const KeyHash hash = compute_hash(context.key, vm.hash_seed);
+  const KeyHash hash = compute_hash(context.key, get_hash_seed(context, vm));
   const Bucket* const bucket = find_bucket(context, table, hash);
   if (bucket == nullptr) {
     return kNoSlot;
@@ -164,7 +164,8 @@ Slot search_tables(const Context& context, Search search) {
 
 /// Returns the record, other than `ignored_slot`, with the public key that `context.flow` has.
 inline Slot find_public_key(Context& context, const VmState& vm, Slot ignored_slot = kNoSlot) {
-  const KeyHash hash = compute_hash(context.flow.get_key(Direction::Inbound), vm.hash_seed);
+  const KeyHash hash =
+      compute_hash(context.flow.get_key(Direction::Inbound), get_hash_seed(context, vm));
   return search_tables(
       context, [&](uint32_t table) { return search_table(context, table, hash, ignored_slot); });
 }
@@ -203,7 +204,8 @@ BLOCKNAT_FLOW_STEP int update_private_index(Context* context, Slot slot, uint32_
   if (vm == nullptr) {
     return 0;
   }
-  const KeyHash hash = compute_hash(context->flow.get_key(Direction::Outbound), vm->hash_seed);
+  const KeyHash hash =
+      compute_hash(context->flow.get_key(Direction::Outbound), get_hash_seed(*context, *vm));
   Bucket* const bucket = find_bucket(*context, get_table(slot), hash);
   if (bucket == nullptr) {
     return 0;
@@ -254,7 +256,8 @@ BLOCKNAT_FLOW_STEP Slot claim_in_bucket(Context* context, Slot first_slot, uint3
 inline void count_record(Context& context, VmState& vm, uint32_t table, int32_t delta) {
   add_to_word(context, vm.record_count, delta);
   const Key key = context.flow.get_key(Direction::Inbound);
-  Bucket* const bucket = find_bucket(context, table, compute_destination_hash(key, vm.hash_seed));
+  Bucket* const bucket =
+      find_bucket(context, table, compute_destination_hash(key, get_hash_seed(context, vm)));
   if (bucket != nullptr && !key.is_dns()) {
     add_to_word(context, bucket->destinations.tuple_count, delta);
   }
@@ -263,7 +266,8 @@ inline void count_record(Context& context, VmState& vm, uint32_t table, int32_t 
 /// Claims a record for `context.flow` in the current table, and counts it. Returns kNoSlot if both
 /// of its buckets are full.
 inline Slot claim_record(Context& context, VmState& vm) {
-  const KeyHash hash = compute_hash(context.flow.get_key(Direction::Inbound), vm.hash_seed);
+  const KeyHash hash =
+      compute_hash(context.flow.get_key(Direction::Inbound), get_hash_seed(context, vm));
   const uint32_t table = context.tables.current_table;
   Slot slot = claim_in_bucket(&context, get_first_slot(context, table, hash, 0), hash.get_tag());
   if (slot == kNoSlot) {
@@ -294,8 +298,9 @@ inline bool publish_record(Context& context, Flow& record, Control control) {
 
 BLOCKNAT_FLOW_INLINE inline DestinationGroup* find_destination_group(const Context& context,
                                                                      const VmState& vm) {
-  Bucket* const bucket = find_bucket(context, context.tables.current_table,
-                                     compute_destination_hash(context.key, vm.hash_seed));
+  Bucket* const bucket =
+      find_bucket(context, context.tables.current_table,
+                  compute_destination_hash(context.key, get_hash_seed(context, vm)));
   return bucket != nullptr ? &bucket->destinations : nullptr;
 }
 

@@ -24,6 +24,7 @@ class LeaseTable {
     const auto entry = leases_.find(lease_id);
     return entry != leases_.end() ? entry->second.get() : nullptr;
   }
+  void prefetch_members() const { __builtin_prefetch(&only_owners_); }
   void prefetch_owner(LeaseId lease_id) const { only_owners_.prefetch_owner(lease_id); }
   /// Returns the VM that most likely has the flows of `port` under the lease, or null.
   [[gnu::always_inline]] Vm* find_owner(LeaseId lease_id, std::uint16_t port) const {

@@ -22,7 +22,7 @@ class OutageClock {
   };
 
   explicit OutageClock(MonotonicTime current_time)
-      : start_time_(current_time), current_time_(current_time) {}
+      : current_time_(current_time), start_time_(current_time) {}
 
   /// Constant time: it runs for every batch of packets.
   void advance_to(MonotonicTime current_time) {
@@ -75,11 +75,11 @@ class OutageClock {
     return border_time_ - account.verdict_time.value_or(border_time_);
   }
 
-  MonotonicTime start_time_;
   MonotonicTime current_time_;
   /// The total time in which the borders were reachable.
   Duration border_time_{};
   bool are_borders_reachable_ = true;
+  MonotonicTime start_time_;
   Account host_;
   std::map<Ipv4Address, Account> addresses_;
 };

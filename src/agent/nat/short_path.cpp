@@ -8,15 +8,16 @@ namespace {
 
 constexpr flow::Direction kOutbound = flow::Direction::Outbound;
 
-/// The flow::FlowAccessor that opens a flow on the first port of its search, or changes nothing.
-struct FirstPortFlows {
+/// The flow::FlowAccessor that opens a new flow as a kernel program would, or leaves the packet to
+/// the general path.
+struct NewFlows {
   flow::Verdict track_packet() const {
     return flow::search_private_index(&context, context.tables.current_table) == flow::kNoSlot
                ? flow::Verdict::NoFlow
                : flow::Verdict::Contended;
   }
   flow::OpenResult open_flow() const {
-    return flow::open_flow_on_first_port(context, *context.view->state)
+    return flow::open_flow(context, *context.view->state) == flow::OpenResult::Opened
                ? flow::OpenResult::Opened
                : flow::OpenResult::Contended;
   }
@@ -43,9 +44,11 @@ template <IpProtocol Protocol>
   context.random_bits = hint.random_bits;
   context.first_probe = hint.first_probe;
   flow::VmState& state = vm.get_tables().get_state();
+  context.has_hash_seed = true;
+  context.hash_seed = state.hash_seed;
   context.tables = state.tables;
   context.tables.previous_bucket_count = 0;
-  if (flow::resolve_outbound_flow(FirstPortFlows{context}, context, state) !=
+  if (flow::resolve_outbound_flow(NewFlows{context}, context, state) !=
       flow::FlowDecision::Opened) {
     return false;
   }
@@ -83,8 +86,7 @@ bool try_short_open(HostServices& host, const Vm& vm, const PortHint& hint, Pack
                     const ParsedPacket& parsed) {
   const flow::TableView& view = vm.get_tables().get_view();
   // A second admission would take a second token of the VM's limits.
-  if (view.is_shared || view.limits != nullptr ||
-      !is_plain_packet<kOutbound>(host, vm, packet, parsed)) {
+  if (view.limits != nullptr || !is_plain_packet<kOutbound>(host, vm, packet, parsed)) {
     return false;
   }
   return parsed.kind == PacketKind::Tcp

@@ -41,7 +41,7 @@ template <flow::Direction PacketDirection, IpProtocol Protocol>
 bool translate_known_packet(HostServices& host, const Vm& vm, flow::Flow& record, Packet& packet,
                             const ParsedPacket& parsed_packet);
 
-/// Translates an outbound packet that opens a flow on the port of `hint`, in the VM's only table.
+/// Translates an outbound packet that opens a flow in the VM's only table.
 bool try_short_open(HostServices& host, const Vm& vm, const PortHint& hint, Packet& packet,
                     const ParsedPacket& parsed);
 

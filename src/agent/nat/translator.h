@@ -128,6 +128,15 @@ class Translator {
   /// still sending, so its tuple is not reused (S10).
   void record_discarded_packet(const Packet& packet, MonotonicTime current_time);
 
+  /// Prefetches what each packet needs of this object.
+  [[gnu::always_inline]] void prefetch_members() const {
+    __builtin_prefetch(&host_);
+    __builtin_prefetch(&host_.counters);
+    __builtin_prefetch(&host_.outages);
+    leases_.prefetch_members();
+    vms_.prefetch_members();
+  }
+
   /// Returns true while a first packet waits for a port or for a larger table.
   bool has_pending_packets() const { return host_.pending_cost != 0; }
   /// Returns true while the rest of a partly reassembled datagram may be in flight.

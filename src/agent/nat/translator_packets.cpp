@@ -14,6 +14,8 @@ namespace {
 constexpr flow::Direction kOutbound = flow::Direction::Outbound;
 constexpr flow::Direction kInbound = flow::Direction::Inbound;
 constexpr std::size_t kGroupSize = 32;
+/// The packets by which prefetch_flow_end precedes the translation.
+constexpr std::size_t kLookahead = 3;
 
 /// The stages assign each member before they read it.
 struct Lookup {
@@ -34,6 +36,24 @@ struct Lookup {
 bool is_syn(const Packet& packet, const ParsedPacket& parsed) {
   return parsed.kind == PacketKind::Tcp && !parsed.is_fragment &&
          (view_header<TcpHeader>(packet.data + parsed.ip_header_length).flags & kTcpSyn) != 0;
+}
+
+[[gnu::always_inline]] inline void prefetch_translators(std::span<const Packet> packets) {
+  // A group whose ends have one translator probably has no other.
+  if (packets.front().translator != packets.back().translator) {
+    for (const Packet& packet : packets) {
+      packet.translator->prefetch_members();
+    }
+  }
+}
+
+/// The VM's next segment ends a Closing flow, which clears its port's bit.
+[[gnu::always_inline]] inline void prefetch_flow_end(const Lookup& lookup) {
+  const flow::Flow* const record = lookup.flow.record;
+  if (record != nullptr && flow::load_shared(record->control).state == FlowState::Closing) {
+    const std::uint32_t index = flow::get_used_port_index(record->get_key(kInbound));
+    __builtin_prefetch(&flow::get_used_port_word(lookup.vm->get_tables().get_state(), index / 64));
+  }
 }
 
 /// Finds the record of each packet in `lookups`, or prefetches its first port.
@@ -92,6 +112,7 @@ template <flow::Direction PacketDirection>
   std::array<NewFlowPrefetcher, kGroupSize> prefetchers;
   while (!packets.empty()) {
     const std::span lookups = std::span(storage).first(std::min(packets.size(), kGroupSize));
+    prefetch_translators(packets.first(lookups.size()));
     for (Packet* packet = packets.data(); Lookup & lookup : lookups) {
       HostServices& host = get_host(*packet);
       host.advance_time(current_time);
@@ -106,6 +127,10 @@ template <flow::Direction PacketDirection>
     }
     prefetch_flows<PacketDirection>(packets.data(), lookups, prefetchers.data(), get_host);
     for (Packet* packet = packets.data(); const Lookup& lookup : lookups) {
+      if (const std::size_t next_index = &lookup - lookups.data() + kLookahead;
+          PacketDirection == kOutbound && next_index < lookups.size()) {
+        prefetch_flow_end(lookups[next_index]);
+      }
       if (lookup.flow.record == nullptr ||
           !try_short_path<PacketDirection>(get_host(*packet), *lookup.vm, *lookup.flow.record,
                                            *packet, lookup.parsed)) {

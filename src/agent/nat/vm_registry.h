@@ -31,6 +31,7 @@ class VmRegistry {
 
   Vm* find_vm(VmId vm_id) const;
   Vm* find_vm(VmIndex vm_index) const { return vm_index < vms_.size() ? vms_[vm_index] : nullptr; }
+  void prefetch_members() const { __builtin_prefetch(&vms_); }
   void prefetch_vm(VmIndex vm_index) const {
     if (vm_index < vms_.size()) {
       __builtin_prefetch(static_cast<const void*>(&vms_[vm_index]));
