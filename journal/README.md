@@ -32,6 +32,7 @@ The reasons for the design, including what failed. A file describes the system a
 
 ### Guests and host rules
 
+- [Live migration](decisions/migration.md): flows follow only the same guest, and holds restart.
 - [Failing closed without the agent](decisions/absent-agent.md): socket filters stop a VM at a change, and a guard process keeps them alive.
 - [The systemd units](decisions/systemd-units.md): starts and reloads report their outcome, and are tested under QEMU.
 - [Forwarding rules](decisions/forwarding-rules.md): the host routes an unbridged VM's packets, so that its IP firewall sees them.

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include "agent_runtime/arena_preparer.h"
 #include "agent_runtime/handover.h"
 #include "agent_runtime/monitoring.h"
 #include "base/version.h"
 #include "io/clock.h"
 #include "io/entropy.h"
+#include "state/resources/underlay.h"
 
 namespace blocknat::agent {
 namespace {
@@ -82,6 +85,7 @@ AgentDaemon::AgentDaemon(EventLoop& loop, Configuration configuration)
                 configuration_.translator.vm_mtu},
                {.on_packets = std::bind_front(&AgentDaemon::handle_device_packets, this),
                 .on_loss = std::bind_front(&AgentDaemon::handle_device_loss, this),
+                .on_guest_change = [this] { call_core(&AgentCore::handle_guest_change); },
                 .request_confirmation =
                     [this](VmId vm_id) { call_core(&AgentCore::request_report, vm_id); },
                 .save_owners =
@@ -134,6 +138,7 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
   for (HostIndex index = 0; index < configuration_.credentials.size(); ++index) {
     start_session(index);
   }
+  listen_for_peers();
   apply_core_changes();
   return {};
 }
@@ -331,6 +336,54 @@ void AgentDaemon::start_session(HostIndex host_index) {
       loop_, configuration_.credentials[host_index],
       {.servers = configuration_.controllers, .source_address = configuration_.underlay.address},
       std::move(handlers)));
+}
+
+void AgentDaemon::listen_for_peers() {
+  const auto handle_message = [this](const std::string& sender, std::string_view bytes) {
+    if (proto::MigrationMessage message;
+        message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      core_->handle_peer_message(sender, std::move(message), get_monotonic_time());
+      apply_core_changes();
+    }
+  };
+  if (const Status status =
+          peer_sessions_.listen(configuration_.credentials.front(), handle_message);
+      !status) {
+    spdlog::error("migrations will end their VMs' flows: {}", status.error().message);
+  }
+}
+
+void AgentDaemon::send_to_peer(HostIndex host_index, const proto::Host& peer,
+                               const proto::MigrationMessage& message) {
+  // Stand-in hosts share a process, which listens with the certificate of one of them.
+  peer_sessions_.send_message(configuration_.credentials[host_index],
+                              {get_underlay(peer), configuration_.link ? "" : peer.name()},
+                              message.SerializeAsString());
+}
+
+GuestStatus AgentDaemon::get_guest_status(VmId vm_id) const {
+  const attachment::GuestPort* guest = devices_.find_guest(vm_id);
+  if (guest == nullptr) {
+    return {};
+  }
+  const attachment::FlowOwner owner = guest->get_saved_owner().value_or(attachment::FlowOwner());
+  return {boost::endian::load_big_u48(owner.mac_address.data()), guest->has_accepted_guest()};
+}
+
+void AgentDaemon::set_seeking_guest(VmId vm_id, bool is_seeking) {
+  if (attachment::GuestPort* guest = devices_.find_guest(vm_id)) {
+    guest->set_seeking_guest(is_seeking);
+  }
+}
+
+void AgentDaemon::set_ending_guest(VmId vm_id, std::optional<std::uint64_t> address) {
+  std::optional<MacAddress> mac_address;
+  if (address) {
+    boost::endian::store_big_u48(mac_address.emplace().data(), *address);
+  }
+  if (attachment::GuestPort* guest = devices_.find_guest(vm_id)) {
+    guest->set_ending_guest(mac_address);
+  }
 }
 
 void AgentDaemon::watch_sockets() {

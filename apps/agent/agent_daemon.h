@@ -18,6 +18,7 @@
 #include "io/clock.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/http/http.h"
+#include "io/session/peer_sessions.h"
 #include "io/session/session.h"
 #include "io/time_namespace.h"
 #include "pki/credential_updater.h"
@@ -63,6 +64,7 @@ class AgentDaemon final : private AgentEnvironment {
   void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets);
   void handle_device_loss(VmId vm_id);
   void start_session(HostIndex host_index);
+  void listen_for_peers();
   void watch_sockets();
   /// Invokes `handler` on the core with `arguments` and the current time, then arms the timer.
   template <typename Handler, typename... Arguments>
@@ -70,6 +72,8 @@ class AgentDaemon final : private AgentEnvironment {
 
   void send_report(HostIndex host_index, const proto::AgentReport& report) override;
   void switch_controller(HostIndex host_index, std::string_view reason) override;
+  void send_to_peer(HostIndex host_index, const proto::Host& peer,
+                    const proto::MigrationMessage& message) override;
   void record_process_nonce(HostIndex host_index, std::uint64_t nonce) override;
   void save_checkpoint(HostIndex host_index, const proto::HandoverHost& checkpoint) override;
   void save_declaration(HostIndex host_index, const proto::HostConfig& config) override;
@@ -95,6 +99,9 @@ class AgentDaemon final : private AgentEnvironment {
   void attach_device(const proto::Vm& vm) override { devices_.attach_device(vm); }
   void update_device(const proto::Vm& vm) override { devices_.update_device(vm); }
   void prepare_detach(VmId vm_id) override { devices_.prepare_detach(vm_id); }
+  GuestStatus get_guest_status(VmId vm_id) const override;
+  void set_seeking_guest(VmId vm_id, bool is_seeking) override;
+  void set_ending_guest(VmId vm_id, std::optional<std::uint64_t> address) override;
   void exchange_resets(const proto::DiagnosticsRequest& request,
                        proto::DiagnosticsResponse& response) override {
     devices_.exchange_resets(request, response);
@@ -139,6 +146,7 @@ class AgentDaemon final : private AgentEnvironment {
   attachment::DropSampler host_drops_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
+  PeerSessions peer_sessions_{loop_, configuration_.underlay};
   Timer core_timer_;
   /// By host index.
   std::vector<std::unique_ptr<UsageRecorder>> usage_recorders_;

@@ -5,6 +5,9 @@ libvirt gives out vnetN names in the order of creation, so the hook derives a `g
 labels the guest's device with it. libvirt waits for its hooks, must not be called from them, and runs none for a
 hot-plugged NIC. Each call therefore starts a background process, which replaces the previous one and keeps all of the
 host's declarations equal to its running guests.
+
+libvirt runs no hook on the source of a live migration, or at its switchover. The source's process learns of one from
+libvirt's events and allows it. The destination's announces it, and completes it when the guest runs.
 """
 
 import configparser
@@ -46,8 +49,13 @@ MAX_RETRY_DELAY_SECONDS = 10
 MAX_SCAN_INTERVAL_SECONDS = 60
 VERIFICATION_INTERVAL_SECONDS = 600
 RENEWAL_INTERVAL_SECONDS = 24 * 3600
-# The time in which a migration's source normally deletes its declaration.
+# The time in which a migration's destination normally takes over the VM, and in which its source otherwise deletes it.
+TAKEOVER_TIMEOUT_SECONDS = 3
 NAME_RELEASE_TIMEOUT_SECONDS = 5
+MIGRATION_RETRY_DELAY_SECONDS = 0.4
+# The reasons for which the API refuses a migration that a plain declaration can replace.
+MIGRATION_REFUSALS = re.compile(
+    "may not migrate|not found|unknown path|feature migration|is not connected|is suspended|guest_id: it is not")
 
 Resource = dict[str, Any]
 
@@ -56,10 +64,14 @@ class CommandError(Exception):
     """A command failed; a later attempt may succeed."""
 
 
+def build_environment() -> dict[str, str]:
+    return {**os.environ, "LC_ALL": "C", "LIBVIRT_DEFAULT_URI": LIBVIRT_URI}
+
+
 def run_process(arguments: list[str], input_text: str = "", timeout: float = 60) -> subprocess.CompletedProcess[str]:
     try:
         result = subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=timeout,
-                                env={**os.environ, "LC_ALL": "C", "LIBVIRT_DEFAULT_URI": LIBVIRT_URI})
+                                env=build_environment())
     except (subprocess.TimeoutExpired, OSError) as error:
         raise CommandError(str(error)) from error
     if result.returncode != 0:
@@ -127,6 +139,7 @@ class Guest:
     address: str
     next_hop: str
     state: str
+    uuid: str = ""
 
     def is_declared_by(self, vm: Resource, needs_guest_id: bool) -> bool:
         """A hypervisor may not change a suspended VM, so that needs no `guest_id`."""
@@ -172,7 +185,7 @@ def parse_guest(domain: ElementTree.Element, state: str, devices: Devices) -> Gu
         raise ValueError(f"<nat> needs mac to select one of {len(nics)} interfaces")
     for label, device in nics.items():
         return Guest(name, device, label, fields["gateway"], fields["address"],
-                     fields.get("next_hop", DEFAULT_NEXT_HOP), state)
+                     fields.get("next_hop", DEFAULT_NEXT_HOP), state, domain.findtext("uuid", name))
     return None
 
 
@@ -181,8 +194,50 @@ def make_vm_name(domain_name: str) -> str:
     return re.sub(r"[^A-Za-z0-9._-]", "-", domain_name).lstrip("._-")[:MAX_NAME_LENGTH] or "guest"
 
 
+def list_vm_names(domain_name: str, host_name: str, label: str) -> list[str]:
+    """Returns the names that a host tries for a domain, in order."""
+    name = make_vm_name(domain_name)
+    names = [name, f"{name}.{host_name}", f"{name[:MAX_NAME_LENGTH - len(label) - 1]}.{label}"]
+    return [candidate for candidate in names if len(candidate) <= MAX_NAME_LENGTH]
+
+
 def query_state(uuid: str) -> str:
     return run_command(["virsh", "domstate", "--reason", "--domain", uuid]).strip()
+
+
+def is_staying(uuid: str) -> bool:
+    """Returns whether the guest runs here and is not being migrated. The state is read last, after any switchover."""
+    return ("Outgoing migration" not in run_command(["virsh", "domjobinfo", "--domain", uuid])
+            and query_state(uuid).startswith(("running", "paused (user)")))
+
+
+class MigrationEvents:
+    """Collects the names of the domains whose memory libvirt copies."""
+
+    def __init__(self) -> None:
+        self.process: subprocess.Popen[bytes] | None = None
+        self.unread = b""
+
+    def start_listening(self) -> None:
+        if self.process is None or self.process.poll() is not None:
+            self.close()
+            with contextlib.suppress(OSError):
+                self.process = subprocess.Popen(
+                    ["setpriv", "--pdeathsig", "TERM", "virsh", "event", "--loop", "--event", "migration-iteration"],
+                    stdout=subprocess.PIPE, env=build_environment())
+
+    def take_names(self) -> set[str]:
+        while (self.process and self.process.stdout and select.select([self.process.stdout], [], [], 0)[0]
+               and (output := os.read(self.process.stdout.fileno(), 65536))):
+            self.unread += output
+        lines, _, self.unread = self.unread.rpartition(b"\n")
+        return set(re.findall(r"for domain '?(.+?)'?: iteration", lines.decode(errors="replace")))
+
+    def close(self) -> None:
+        if self.process:
+            self.process.kill()
+            self.process.communicate()
+            self.process = None
 
 
 class Declarations:
@@ -231,6 +286,22 @@ class Declarations:
         return next((vm for vm in json.loads(output)["vms"]
                      if vm["status"].get("suspended") and vm["address"] == guest.address), None)
 
+    def run_migration_step(self, command: str, name: str, *options: str) -> bool:
+        """Returns False if the API refuses it."""
+        try:
+            run_command([*self.config.cli, "vm", command, *options, "--", name])
+        except CommandError as error:
+            if not MIGRATION_REFUSALS.search(str(error)):
+                raise
+            return False
+        return True
+
+    def claim_vm(self, command: str, guest: Guest) -> bool:
+        """Announces or completes the migration of `guest` to this host. Returns False without its source's consent."""
+        options = f"--host={self.config.host_name}", f"--interface={guest.label}", f"--guest-id={guest.label}"
+        return any(self.run_migration_step(command, name, *options)
+                   for name in list_vm_names(guest.name, self.config.host_name, guest.label))
+
     def create_vm(self, guest: Guest) -> None:
         """Uses the domain's name, or NAME.HOST if another VM has that."""
         if suspended_vm := self.find_suspended_vm(guest):
@@ -238,8 +309,8 @@ class Declarations:
                 raise CommandError(f"vm {suspended_vm['name']} has the address {guest.address} and is suspended")
             self.apply_vm(guest, suspended_vm["name"], suspended_vm)
             return
-        name = make_vm_name(guest.name)
-        if self.try_name(guest, name):
+        name, *other_names = list_vm_names(guest.name, self.config.host_name, guest.label)
+        if (guest.state != "running (booted)" and self.claim_vm("migrate", guest)) or self.try_name(guest, name):
             self.conflict_times.pop(guest.label, None)
             return
         conflict_duration = time.monotonic() - self.conflict_times.setdefault(guest.label, time.monotonic())
@@ -247,9 +318,7 @@ class Declarations:
                 conflict_duration < NAME_RELEASE_TIMEOUT_SECONDS):
             return
         del self.conflict_times[guest.label]
-        qualified_name = f"{name}.{self.config.host_name}"
-        if len(qualified_name) > MAX_NAME_LENGTH or not self.try_name(guest, qualified_name):
-            self.try_name(guest, f"{name[:MAX_NAME_LENGTH - len(guest.label) - 1]}.{guest.label}")
+        any(self.try_name(guest, other_name) for other_name in other_names)
 
     def try_name(self, guest: Guest, name: str) -> bool:
         """Returns False if `name` is another guest's. Only an orchestrator's credential can see or move such a VM."""
@@ -270,12 +339,62 @@ class Declarations:
         return True
 
 
+class Migrations:
+    """The consent of this host to the migrations of its guests, and its announcements of those that arrive."""
+
+    def __init__(self, declarations: Declarations) -> None:
+        self.declarations = declarations
+        # The domains whose memory libvirt has been copying, and by VM name, when a guest was found gone.
+        self.departing_domains: set[str] = set()
+        self.departure_times: dict[str, float] = {}
+        self.announced_labels: set[str] = set()
+        self.is_pending = False
+
+    def list_domains(self, vm: Resource) -> set[str]:
+        return {domain for domain in self.departing_domains
+                if vm["name"] in list_vm_names(domain, vm["host"], vm["interface"])}
+
+    def start_scan(self, guests: list[Guest], declared: list[Resource]) -> None:
+        self.is_pending = False
+        self.departing_domains = {domain for vm in declared for domain in self.list_domains(vm)}
+        self.announced_labels &= {guest.label for guest in guests if guest.state in TRANSITIONAL_STATES}
+        self.departure_times = {vm["name"]: self.departure_times[vm["name"]] for vm in declared
+                                if vm["name"] in self.departure_times}
+
+    def is_takeover_expected(self, name: str) -> bool:
+        return time.monotonic() - self.departure_times.setdefault(name, time.monotonic()) < TAKEOVER_TIMEOUT_SECONDS
+
+    def update_consent(self, vm: Resource, guest: Guest | None) -> bool:
+        """Returns whether `vm` must stay declared for a migration. `guest` is None once that has left."""
+        name, is_allowed, domains = vm["name"], vm["status"].get("allows_migration"), self.list_domains(vm)
+        if not vm["interface"].startswith(LABEL_PREFIX) or not (domains or is_allowed):
+            return False
+        if guest and is_staying(guest.uuid):
+            self.departure_times.pop(name, None)
+            if is_allowed:
+                self.declarations.run_migration_step("cancel-migration", name)
+        elif (guest or self.is_takeover_expected(name)) and (
+                is_allowed or self.declarations.run_migration_step("allow-migration", name)):
+            self.is_pending = True
+            return True
+        self.departing_domains -= domains
+        return False
+
+    def announce_arrival(self, guest: Guest) -> None:
+        if guest.state == "paused (migrating)" and guest.label not in self.announced_labels:
+            if self.declarations.claim_vm("announce-migration", guest):
+                self.announced_labels.add(guest.label)
+            else:
+                self.is_pending = True
+
+
 class HostReconciler:
     """Makes the labels and the declarations of this host match its guests."""
 
     def __init__(self, config: Config) -> None:
         self.config = config
         self.declarations = Declarations(config)
+        self.migrations = Migrations(self.declarations)
         self.transitional_states: dict[str, str] = {}
         # The labels of running guests whose metadata has become invalid. They and their VMs stay as they are.
         self.retained_labels: set[str] = set()
@@ -292,7 +411,8 @@ class HostReconciler:
             devices = Devices()
             guests = self.list_guests(devices)
             self.update_labels(guests, devices)
-            if guests == self.verified_guests and time.monotonic() < self.verification_deadline:
+            if (guests == self.verified_guests and time.monotonic() < self.verification_deadline
+                    and not self.migrations.departing_domains):
                 return True
             self.verified_guests = None
             declared, may_be_stale = self.declarations.list_vms()
@@ -354,8 +474,9 @@ class HostReconciler:
         """Returns whether they were right already."""
         by_label = self.track_declarations(guests, declared)
         current_vms = {guest: by_label.get(guest.label) for guest in guests}
+        kept_vms = [*current_vms.values(), *self.update_migrations(current_vms, declared)]
         # A suspended VM stays declared, so that a restart of its guest does not end the suspension.
-        stale_vms = [vm for vm in declared if vm not in current_vms.values() and not vm["status"].get("suspended")
+        stale_vms = [vm for vm in declared if vm not in kept_vms and not vm["status"].get("suspended")
                      and vm["interface"] not in self.retained_labels and vm["interface"].startswith(LABEL_PREFIX)]
         for vm in stale_vms:
             with self.log_failure(f"vm={vm['name']}"):
@@ -369,7 +490,21 @@ class HostReconciler:
                     self.declarations.apply_vm(guest, current["name"], current)
                 else:
                     self.declarations.create_vm(guest)
-        return not stale_vms and not outdated_vms
+        return not stale_vms and not outdated_vms and not self.migrations.is_pending
+
+    def update_migrations(self, current_vms: dict[Guest, Resource | None], declared: list[Resource]) -> list[Resource]:
+        """Returns the VMs that are leaving this host."""
+        self.migrations.start_scan(list(current_vms), declared)
+        guests_by_name = {vm["name"]: guest for guest, vm in current_vms.items() if vm}
+        migrating_vms = []
+        for vm in declared:
+            with self.log_failure(f"the migration of vm={vm['name']}"):
+                if self.migrations.update_consent(vm, guests_by_name.get(vm["name"])):
+                    migrating_vms.append(vm)
+        for guest in (guest for guest, vm in current_vms.items() if not vm):
+            with self.log_failure(f"the migration of guest={guest.name}"):
+                self.migrations.announce_arrival(guest)
+        return migrating_vms
 
     def track_declarations(self, guests: list[Guest], declared: list[Resource]) -> dict[str, Resource]:
         """Returns each guest's VM by its label, also if someone else has changed the VM's interface."""
@@ -404,21 +539,25 @@ def watch_host(config: Config) -> None:
     (config.run_directory / token).write_text(token)
     (config.run_directory / token).replace(owner_path)
     reconciler = HostReconciler(config)
-    with open(config.run_directory / "lock", "w") as lock, socket.socket(
+    migrations, events = reconciler.migrations, MigrationEvents()
+    with open(config.run_directory / "lock", "w") as lock, contextlib.closing(events), socket.socket(
             socket.AF_NETLINK, socket.SOCK_RAW | socket.SOCK_NONBLOCK, socket.NETLINK_ROUTE) as notifications:
         fcntl.flock(lock, fcntl.LOCK_EX)
         notifications.bind((0, RTMGRP_LINK))
         delay, deadline = POLL_INTERVAL_SECONDS, 0.0
         while owner_path.read_text() == token:
             if time.monotonic() >= deadline:
+                events.start_listening()
                 is_current = reconciler.reconcile_host()
                 reconciler.renew_certificate()
                 if reconciler.declarations.is_waiting_for_name():
                     delay = POLL_INTERVAL_SECONDS
-                deadline = time.monotonic() + delay
+                deadline = time.monotonic() + (MIGRATION_RETRY_DELAY_SECONDS if migrations.is_pending else delay)
                 delay = min(2 * delay, MAX_SCAN_INTERVAL_SECONDS if is_current else MAX_RETRY_DELAY_SECONDS)
             time.sleep(POLL_INTERVAL_SECONDS)
-            if discard_notifications(notifications) or reconciler.has_guest_left_transition():
+            new_names = events.take_names() - migrations.departing_domains
+            migrations.departing_domains |= new_names
+            if discard_notifications(notifications) or new_names or reconciler.has_guest_left_transition():
                 delay, deadline = POLL_INTERVAL_SECONDS, 0.0
 
 

@@ -35,6 +35,9 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
       faults_.insert(faults_.end(), 1 + world.random.draw_below(3), fault);
     }
   }
+  if (world.has_migrations) {
+    faults_.insert(faults_.end(), faults_.size(), &FaultInjector::migrate_vm);
+  }
   std::ranges::for_each(world.nodes, &Node::back_up_disk);
   inject_next_fault();
 }
@@ -143,6 +146,15 @@ void FaultInjector::change_resources() {
     world_.region.replace_vm();
   } else {
     world_.region.change_floor();
+  }
+}
+
+/// Another fault often hits a step of the move.
+void FaultInjector::migrate_vm() {
+  if (world_.scheduler.get_time() + 4s < end_time_) {
+    world_.migrations.start_migration();
+    schedule(world_.random.draw_duration(0s, world_.random.draw_bool(0.5) ? 150ms : 1s),
+             [this] { (this->*world_.draw_element(faults_))(); });
   }
 }
 

@@ -26,6 +26,7 @@ class FaultInjector {
   void jump_wall_clock();
   void upgrade_agent();
   void change_resources();
+  void migrate_vm();
   void remove_border();
   void race_reassignment();
   void restart_border_during_fence();

@@ -60,7 +60,7 @@ bool HostNode::send_directly(const tunnel::Frame& frame) {
   const std::optional<TaggedPacket> packet = frame.get_kind() == tunnel::FrameKind::Data
                                                  ? decode_packet(frame.get_packet())
                                                  : std::nullopt;
-  if (!packet || packet->flow_id == 0 ||
+  if (!packet || packet->flow_id == 0 || nat::is_lease_alias(frame.get_lease_id()) ||
       get_time().time_since_epoch() >= get_agent().get_egress().get_permit_deadline() ||
       !get_agent().get_egress().get_accepted_addresses().contains(packet->source.address)) {
     return false;
@@ -83,12 +83,81 @@ std::size_t HostNode::send_direct_probe(const tunnel::AddressProbe& probe, Ipv4A
   return 1;
 }
 
-void HostNode::receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet) {
-  const auto match =
-      std::ranges::find(interfaces_, interface, [](const auto& entry) { return entry.second; });
-  if (match != interfaces_.end()) {
-    core_->handle_device_packets(match->first, {&packet, 1}, get_time());
+VmId HostNode::find_device(const std::string& interface) const {
+  const auto match = std::ranges::find(devices_, interface,
+                                       [](const auto& entry) { return entry.second.interface; });
+  return match != devices_.end() ? match->first : VmId();
+}
+
+void HostNode::accept_guest(VmId vm_id) {
+  const std::uint64_t address =
+      get_world().workload.get_guest_address(devices_.at(vm_id).interface);
+  agent::GuestStatus& guest = guests_[vm_id];
+  if (guest.address == address) {
+    return;
   }
+  if (guest.address != 0) {
+    core_->handle_device_loss(vm_id, get_time());
+  }
+  guest = {address, /*is_present=*/true};
+  core_->handle_guest_change(get_time());
+}
+
+void HostNode::receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet) {
+  const VmId vm_id = find_device(interface);
+  // The packets that a guest has left in a removed interface are lost.
+  if (vm_id.is_valid() &&
+      (guests_[vm_id].is_present || &get_world().workload.get_guest_host(interface) == this)) {
+    accept_guest(vm_id);
+    core_->handle_device_packets(vm_id, {&packet, 1}, get_time());
+  }
+}
+
+void HostNode::query_guest(const std::string& interface) {
+  if (const VmId vm_id = find_device(interface);
+      vm_id.is_valid() && &get_world().workload.get_guest_host(interface) == this) {
+    accept_guest(vm_id);
+  }
+}
+
+void HostNode::remove_interface(const std::string& interface) {
+  if (const VmId vm_id = find_device(interface); vm_id.is_valid()) {
+    guests_[vm_id].is_present = false;
+    core_->handle_device_loss(vm_id, get_time());
+    guests_.erase(vm_id);
+  }
+}
+
+agent::GuestStatus HostNode::get_guest_status(VmId vm_id) const {
+  const auto entry = guests_.find(vm_id);
+  return entry != guests_.end() ? entry->second : agent::GuestStatus();
+}
+
+void HostNode::set_seeking_guest(VmId vm_id, bool is_seeking) {
+  if (const auto entry = devices_.find(vm_id);
+      entry != devices_.end() && !std::exchange(entry->second.is_seeking_guest, is_seeking)) {
+    post(0s, [this, vm_id] { seek_guest(vm_id); });
+  }
+}
+
+void HostNode::seek_guest(VmId vm_id) {
+  if (const auto entry = devices_.find(vm_id);
+      entry != devices_.end() && entry->second.is_seeking_guest) {
+    post(100ms, [this, vm_id] { seek_guest(vm_id); });
+    query_guest(std::string(entry->second.interface));
+  }
+}
+
+void HostNode::set_ending_guest(VmId vm_id, std::optional<std::uint64_t> address) {
+  devices_.at(vm_id).ending_guest_address = address;
+}
+
+void HostNode::send_to_peer(agent::HostIndex /*host_index*/, const proto::Host& peer,
+                            const proto::MigrationMessage& message) {
+  HostNode& receiver = find_node(get_world().hosts, peer.name());
+  get_world().network.send_message(*this, receiver, [this, &receiver, message] {
+    receiver.core_->handle_peer_message(get_name(), message, receiver.get_time());
+  });
 }
 
 void HostNode::upgrade_agent() {
@@ -120,11 +189,12 @@ void HostNode::end_process(bool is_power_loss) {
 void HostNode::create_core(const proto::HandoverState& handover) {
   World& world = get_world();
   core_.reset();
-  interfaces_.clear();
+  devices_.clear();
   const agent::SavedState saved_state{checkpoint_, handover};
   const bool is_resuming = has_boot_memory();
   if (!is_resuming) {
     table_store_ = {};
+    guests_.clear();
     world.workload.exempt_host(*this, world.scheduler.get_time());
   }
   // Small tables make most bursts resize them.
@@ -198,7 +268,18 @@ std::size_t HostNode::discard_queued_packets() {
 }
 
 void HostNode::send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) {
-  get_world().workload.receive_packet(interfaces_.at(vm_id), packet);
+  Workload& workload = get_world().workload;
+  const auto entry = devices_.find(vm_id);
+  if (entry == devices_.end() || &workload.get_guest_host(entry->second.interface) != this) {
+    return;
+  }
+  // A device delivers nothing to a guest that has replaced the accepted one. If it has accepted
+  // none, or the new one, only the core can tell whose flows it has.
+  const std::uint64_t address =
+      entry->second.ending_guest_address.value_or(get_guest_status(vm_id).address);
+  if (address == 0 || address == workload.get_guest_address(entry->second.interface)) {
+    workload.receive_packet(entry->second.interface, packet);
+  }
 }
 
 void HostNode::log_event(std::string_view message) {

@@ -23,11 +23,20 @@ class HostNode final : public Node, agent::AgentEnvironment {
   void send_datagrams(std::span<const Datagram> datagrams) override;
   /// Ignores a packet on an interface that the agent has not attached.
   void receive_vm_packet(const std::string& interface, std::span<std::uint8_t> packet);
+  /// The guest of `interface` sends an ARP frame, if it runs on this host.
+  void query_guest(const std::string& interface);
+  void remove_interface(const std::string& interface);
   /// Replaces the core without a pause, as a reload does.
   void upgrade_agent();
   void back_up_disk() override { disk_.backup = disk_.current; }
 
  private:
+  struct Device {
+    std::string interface;
+    bool is_seeking_guest = false;
+    std::optional<std::uint64_t> ending_guest_address;
+  };
+
   void start_process(DiskState disk_state) override;
   void end_process(bool is_power_loss) override;
   bool has_boot_memory() const override { return checkpoint_.incarnation() != 0; }
@@ -42,10 +51,18 @@ class HostNode final : public Node, agent::AgentEnvironment {
     checkpoint_ = checkpoint;
   }
   std::size_t discard_queued_packets() override;
+  void send_to_peer(agent::HostIndex host_index, const proto::Host& peer,
+                    const proto::MigrationMessage& message) override;
   void attach_device(const proto::Vm& vm) override {
-    interfaces_[VmId(vm.attachment_id())] = vm.interface();
+    devices_[VmId(vm.attachment_id())] = {.interface = vm.interface()};
   }
-  void detach_device(VmId vm_id) override { interfaces_.erase(vm_id); }
+  void detach_device(VmId vm_id) override {
+    devices_.erase(vm_id);
+    guests_.erase(vm_id);
+  }
+  agent::GuestStatus get_guest_status(VmId vm_id) const override;
+  void set_seeking_guest(VmId vm_id, bool is_seeking) override;
+  void set_ending_guest(VmId vm_id, std::optional<std::uint64_t> address) override;
   void send_to_device(VmId vm_id, std::span<const std::uint8_t> packet) override;
   std::size_t send_direct_probe(const tunnel::AddressProbe& probe, Ipv4Address source) override;
   void log_event(std::string_view message) override;
@@ -73,6 +90,11 @@ class HostNode final : public Node, agent::AgentEnvironment {
                          const proto::Vm& /*vm*/) override {}
 
   void create_core(const proto::HandoverState& handover);
+  /// Returns an invalid ID if no VM is attached to `interface`.
+  VmId find_device(const std::string& interface) const;
+  /// Accepts the guest that has the device's interface now, and ends its predecessor's flows.
+  void accept_guest(VmId vm_id);
+  void seek_guest(VmId vm_id);
   void record_stream_arrivals(const Datagram& datagram);
   /// Returns false if the frame must use the tunnel.
   bool send_directly(const tunnel::Frame& frame);
@@ -81,11 +103,12 @@ class HostNode final : public Node, agent::AgentEnvironment {
 
   /// The nonces of this machine's earlier processes.
   Disk<std::vector<std::uint64_t>> disk_;
-  /// These two outlive a process, but not a boot.
+  /// These three outlive a process, but not a boot.
+  std::map<VmId, agent::GuestStatus> guests_;
   nat::HeapTableStore table_store_;
   proto::HandoverHost checkpoint_;
   std::optional<agent::AgentCore> core_;
-  std::map<VmId, std::string> interfaces_;
+  std::map<VmId, Device> devices_;
   std::size_t controller_index_ = 0;
   /// Zero while no session is open.
   std::uint64_t session_id_ = 0;

@@ -69,8 +69,8 @@ void Internet::check_binding(const TaggedPacket& request) {
       bindings_.try_emplace({request.source, request.protocol}, request).first->second;
   const bool may_be_verified =
       request.protocol == IpProtocol::Icmp && probation_endpoints_.erase(request.source) != 0;
-  if (world.workload.get_interface(previous.flow_id) !=
-      world.workload.get_interface(request.flow_id)) {
+  if (world.workload.get_flow_guest(previous.flow_id) !=
+      world.workload.get_flow_guest(request.flow_id)) {
     world.count_event("tuples reused by another VM");
     if (!may_be_verified && world.scheduler.get_time() < get_reuse_time(previous)) {
       world.report_violation(

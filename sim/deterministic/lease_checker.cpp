@@ -1,5 +1,6 @@
 #include "sim/deterministic/lease_checker.h"
 
+#include "agent/nat/vm.h"
 #include "sim/deterministic/world.h"
 
 namespace blocknat::deterministic {
@@ -9,6 +10,13 @@ namespace {
 bool has_quarantine_record(const proto::LogEntry& entry, BlockKey key) {
   return std::ranges::any_of(entry.records(), [&](const proto::LogRecord& record) {
     return std::ranges::count(record.quarantine().block_keys(), key.to_integer()) > 0;
+  });
+}
+
+bool has_transfer_record(const proto::LogEntry& entry, BlockKey key) {
+  return std::ranges::any_of(entry.records(), [&](const proto::LogRecord& record) {
+    return record.grant().transferred() &&
+           std::ranges::count(record.grant().block_keys(), key.to_integer()) > 0;
   });
 }
 
@@ -41,6 +49,13 @@ void LeaseChecker::check_holders() {
       continue;
     }
     for (const nat::LeaseConfig& lease : host.get_agent().get_translator().list_leases()) {
+      if (nat::is_lease_alias(lease.id)) {
+        continue;
+      }
+      if (transferred_leases_.contains(lease.id)) {
+        check_seal(host, lease);
+        continue;
+      }
       if (!lease_holders_.contains(lease.id) ||
           lease_holders_.at(lease.id) != host.get_agent().get_host_id()) {
         world_.report_violation("ungranted_lease: {} holds lease {}", host.get_name(),
@@ -55,13 +70,26 @@ void LeaseChecker::check_holders() {
   }
 }
 
+void LeaseChecker::check_seal(const HostNode& host, const nat::LeaseConfig& lease) {
+  const nat::Vm* vm = host.get_agent().get_translator().find_vm(lease.vm_ids.at(0));
+  if (lease.state != nat::LeaseState::Withdrawn && vm != nullptr && !vm->is_frozen()) {
+    world_.report_violation("unsealed_transfer: {} still translates on lease {}", host.get_name(),
+                            lease.id.get_value());
+  }
+}
+
 void LeaseChecker::check_outbound_packet(std::span<const std::uint8_t> bytes) {
   const std::optional<TaggedPacket> packet = decode_packet(bytes);
   if (!packet || packet->flow_id == 0) {
     return;
   }
-  const std::string& host_name = world_.workload.get_host(packet->flow_id).get_name();
-  const LeaseId lease_id = find_lease(host_name, packet->source);
+  // A guest that migrates may use the lease of an earlier host.
+  const std::vector<HostNode*>& hosts = world_.workload.list_hosts(packet->flow_id);
+  const std::string& host_name = hosts.back()->get_name();
+  LeaseId lease_id;
+  for (const HostNode* host : hosts) {
+    lease_id = std::max(lease_id, find_lease(host->get_name(), packet->source));
+  }
   if (!lease_id.is_valid() || fenced_leases_.contains(lease_id)) {
     world_.report_violation("fenced_packet: {} sent from {} without a lease", host_name,
                             to_string(packet->source));
@@ -127,7 +155,7 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
                  change.lease_id.get_value(), change.host_id.get_value(),
                  to_string(change.key.address), change.key.first_port, to_string(change.state));
     if (change.state == BlockState::Leased) {
-      record_grant(change, state.get_leases());
+      record_grant(change, state.get_leases(), has_transfer_record(entry.entry, change.key));
       const std::string& host_name =
           state.get_resources().get_hosts().find_by_uid(change.host_id.get_value())->name();
       host_grants_[host_name].push_back(change);
@@ -178,13 +206,19 @@ void LeaseChecker::check_probations(const ClusterState& state) {
   }
 }
 
-void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases) {
+void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases,
+                                bool is_transfer) {
   if (!lease_holders_.emplace(change.lease_id, change.host_id).second) {
     world_.report_violation("double_issued: lease {} is granted again",
                             change.lease_id.get_value());
   }
   const BlockChange previous_grant = std::exchange(last_grants_[change.key], change);
   world_.count_event("grants");
+  if (is_transfer) {
+    transferred_leases_.insert(previous_grant.lease_id);
+    world_.count_event("transferred blocks");
+    return;
+  }
   // A VM may get its own block back at once.
   if (change.owners.empty() || change.owners != previous_grant.owners) {
     world_.internet.check_block_idle(change.key.get_endpoint(), change.block_size,

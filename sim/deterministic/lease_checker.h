@@ -3,11 +3,14 @@
 #include <map>
 #include <set>
 
+#include "agent/nat/config.h"
 #include "controller/interface/control_plane.h"
 #include "sim/deterministic/node.h"
 #include "store/log_store.h"
 
 namespace blocknat::deterministic {
+
+class HostNode;
 
 /// Checks P3 and the fence against everything that any controller has ever revealed.
 class LeaseChecker final : public controller::StateObserver {
@@ -50,7 +53,9 @@ class LeaseChecker final : public controller::StateObserver {
   bool record_revision(const ClusterState& state);
   /// Every controller has the same probations at one revision.
   void check_probations(const ClusterState& state);
-  void record_grant(const BlockChange& change, const LeaseMap& leases);
+  void record_grant(const BlockChange& change, const LeaseMap& leases, bool is_transfer);
+  /// The source of a transferred lease has stopped translating on it (S13).
+  void check_seal(const HostNode& host, const nat::LeaseConfig& lease);
 
   World& world_;
   std::set<std::uint64_t> restore_epochs_;
@@ -65,6 +70,7 @@ class LeaseChecker final : public controller::StateObserver {
   /// By host name, in log order.
   std::map<std::string, std::vector<BlockChange>> host_grants_;
   std::set<LeaseId> fenced_leases_;
+  std::set<LeaseId> transferred_leases_;
   std::map<LeaseId, LeaseOrigin> lease_origins_;
   /// The sequence of the last fence that was decided while the host could have been silent.
   std::map<HostBlockKey, std::uint64_t> justified_fences_;

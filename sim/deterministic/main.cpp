@@ -73,6 +73,8 @@ int main(int argument_count, char** arguments) try {
   app.add_flag("--trace", options.run.prints_trace, "Print faults, log messages and lease changes");
   app.add_flag("--min-stream-reuse-delay", options.run.has_min_stream_reuse_delay,
                "Let long holds expire after 1 s");
+  app.add_flag("--migrations", options.run.has_migrations,
+               "Migrate VMs during the faults and after them");
   CLI11_PARSE(app, argument_count, arguments);
   std::signal(SIGABRT, print_aborted_seed);
   return run_seeds(options) == 0 ? 0 : 1;

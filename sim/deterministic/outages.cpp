@@ -22,12 +22,6 @@ void isolate_nodes(World& world, const Nodes& nodes, int change) {
   }
 }
 
-void isolate_from_controllers(World& world, const Node& host, int change) {
-  for (const Node& controller : world.controllers) {
-    change_partition(world, host, controller, change);
-  }
-}
-
 /// Gives `host` a new incarnation that cannot prove the old one dead, which fences its leases.
 void reinstall_host(World& world, Node& host) {
   world.workload.exempt_host(host, world.scheduler.get_time());
@@ -359,6 +353,12 @@ void isolate_store_quorum(World& world) {
 }
 
 }  // namespace
+
+void isolate_from_controllers(World& world, const Node& host, int change) {
+  for (const Node& controller : world.controllers) {
+    change_partition(world, host, controller, change);
+  }
+}
 
 void erase_commit_from_controllers(World& world) {
   require_witnesses(world);

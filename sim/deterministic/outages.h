@@ -4,6 +4,9 @@
 
 namespace blocknat::deterministic {
 
+/// Adds or removes a partition between `host` and every controller, by the sign of `change`.
+void isolate_from_controllers(World& world, const Node& host, int change);
+
 /// Takes nodes of a healthy region down, and checks that the others do their work or wait as the
 /// rules require. Afterwards every node runs again.
 void run_outage(World& world);

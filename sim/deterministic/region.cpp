@@ -60,6 +60,53 @@ void Region::replace_all_vms() {
   record_change();
 }
 
+void Region::declare_guest_ids() {
+  for (proto::Vm& vm : *manifest_.mutable_vms()) {
+    vm.set_guest_id(*late_ids_.insert(vm.interface()).first);
+  }
+  record_change();
+}
+
+void Region::declare_host(const std::string& interface, const std::string& host_name) {
+  auto& vms = *manifest_.mutable_vms();
+  if (const auto vm = std::ranges::find(vms, interface, &proto::Vm::interface); vm != vms.end()) {
+    world_.trace("{} is declared on {}", vm->name(), host_name);
+    vm->set_host(host_name);
+    // This may replace the declaration of an earlier move, whose announcement would then remain.
+    if (std::exchange(declaration_versions_[interface], version_ + 1) > applied_version_) {
+      cancelled_interfaces_.insert(interface);
+    }
+    record_change();
+  }
+}
+
+void Region::cancel_migration(const std::string& interface) {
+  cancelled_interfaces_.insert(interface);
+  record_change();
+}
+
+void Region::submit_cancellations(ControllerNode& controller) {
+  std::erase_if(cancelled_interfaces_, [&](const std::string& interface) {
+    return std::ranges::count(manifest_.vms(), interface, &proto::Vm::interface) == 0;
+  });
+  for (const proto::Vm& vm : manifest_.vms()) {
+    if (!cancelled_interfaces_.contains(vm.interface())) {
+      continue;
+    }
+    proto::ApplyRequest request;
+    request.add_vm_migrations()->set_name(vm.name());
+    request.mutable_vm_migrations(0)->set_action(proto::VmMigration::CANCEL);
+    controller.get_core().submit_apply(
+        request,
+        [this, interface = vm.interface()](const controller::CommandOutcome& outcome) {
+          if (outcome) {
+            cancelled_interfaces_.erase(interface);
+          }
+        },
+        {});
+  }
+}
+
 void Region::exchange_addresses() {
   world_.trace("the gateways exchange their addresses");
   manifest_.mutable_gateways(0)->mutable_addresses()->Swap(
@@ -118,6 +165,7 @@ void Region::submit_manifest() {
     if (!controller.get_core().is_ready()) {
       return;
     }
+    submit_cancellations(controller);
     // Each version changes the settings, and requires their last generation. An older request that
     // is still in flight then cannot undo a newer one.
     proto::ApplyRequest request = manifest_;
@@ -141,6 +189,10 @@ void Region::submit_manifest() {
 void Region::place_vm(proto::Vm& vm) {
   vm.set_host(world_.draw_element(world_.hosts).get_name());
   vm.set_interface(fmt::format("vnet{}", interface_count_++));
+  if (!late_ids_.empty()) {
+    vm.set_guest_id(vm.interface());
+  }
+  world_.workload.add_guest(vm.interface(), find_node(world_.hosts, vm.host()));
   world_.trace("{} is {} on {}", vm.name(), vm.interface(), vm.host());
 }
 

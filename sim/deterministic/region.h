@@ -1,9 +1,14 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "protocol/resources.pb.h"
 #include "sim/deterministic/node.h"
 
 namespace blocknat::deterministic {
+
+class ControllerNode;
 
 /// The orchestrator: keeps the manifest, and submits it until a controller confirms it.
 class Region {
@@ -18,6 +23,14 @@ class Region {
   void fill_last_pool();
   /// Applies replace_vm to every VM.
   void replace_all_vms();
+  /// Gives every VM, and each later one, its interface as its `guest_id`.
+  void declare_guest_ids();
+  /// Returns true if `vm` got its `guest_id` after its attachment, so that another guest may
+  /// follow.
+  bool has_late_guest_id(const proto::Vm& vm) const { return late_ids_.contains(vm.guest_id()); }
+  /// Both do nothing if the VM with `interface` has been replaced.
+  void declare_host(const std::string& interface, const std::string& host_name);
+  void cancel_migration(const std::string& interface);
   /// Exchanges the addresses of the two gateways.
   void exchange_addresses();
   /// Draws a new floor for a random gateway.
@@ -28,12 +41,13 @@ class Region {
   void declare_borders(const std::vector<Node*>& absent_borders);
 
   const proto::ApplyRequest& get_manifest() const { return manifest_; }
-  bool is_applied() const { return applied_version_ == version_; }
+  bool is_applied() const { return applied_version_ == version_ && cancelled_interfaces_.empty(); }
   /// Submits the manifest until it is applied.
   void record_change();
 
  private:
   void submit_manifest();
+  void submit_cancellations(ControllerNode& controller);
   void place_vm(proto::Vm& vm);
   void draw_floor(proto::Gateway& gateway);
 
@@ -44,6 +58,11 @@ class Region {
   std::uint64_t applied_version_ = 0;
   bool is_retry_scheduled_ = false;
   std::size_t interface_count_ = 0;
+  std::set<std::string> late_ids_;
+  /// By interface, the version that last changed its VM's host.
+  std::map<std::string, std::uint64_t> declaration_versions_;
+  /// The VMs whose announcement is to be cancelled.
+  std::set<std::string> cancelled_interfaces_;
 };
 
 }  // namespace blocknat::deterministic

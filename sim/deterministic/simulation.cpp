@@ -142,6 +142,11 @@ Status check_recovery(World& world, Duration start_time) {
                       state->get_leases().get_revoked_count(),
                       state->get_inactive_addresses().size());
   }
+  for (const auto& [move_id, move] : state->get_moves().get_moves()) {
+    if (move.is_declared() || move.is_cancelled()) {
+      return make_error("the move of {} does not end", move.source().name());
+    }
+  }
   for (ControllerNode& node : world.controllers) {
     if (!node.get_member().is_voting()) {
       return make_error("{} does not vote", node.get_name());
@@ -202,6 +207,11 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   world.region.declare_resources();
   run_until(world, "no_startup", kConvergenceTimeout, [&] { return check_recovery(world, 0s); });
 
+  if (world.has_migrations) {
+    world.region.declare_guest_ids();
+    require_recovery(world);
+  }
+
   const Duration end_time = world.scheduler.get_time() + kFaultDuration;
   world.workload.offer_traffic(end_time);
   FaultInjector injector(world, end_time);
@@ -216,7 +226,9 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   });
   require_recovery(world);
   has_recovered = true;
-  if (world.result.violation.empty() && world.random.draw_bool(0.25)) {
+  if (world.result.violation.empty() && world.has_migrations) {
+    world.migrations.run_strict_phase();
+  } else if (world.result.violation.empty() && world.random.draw_bool(0.25)) {
     run_old_disk_phase(world);
   } else if (world.result.violation.empty() && world.random.draw_bool(0.4)) {
     run_outage(world);

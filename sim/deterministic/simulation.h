@@ -10,6 +10,8 @@ namespace blocknat::deterministic {
 struct RunOptions {
   /// Does not change the run.
   bool prints_trace = false;
+  /// VMs have a `guest_id`, and migrate during the faults and after them.
+  bool has_migrations = false;
   /// Long holds otherwise mask defects of holds and probations.
   bool has_min_stream_reuse_delay = false;
 };

@@ -55,8 +55,8 @@ void Streams::check_request(const TaggedPacket& request) {
     return;
   }
   const LostStream& stream = entry->second;
-  if (is_protected(stream) && world_.workload.get_interface(stream.flow_id) !=
-                                  world_.workload.get_interface(request.flow_id)) {
+  if (is_protected(stream) && world_.workload.get_flow_guest(stream.flow_id) !=
+                                  world_.workload.get_flow_guest(request.flow_id)) {
     world_.report_violation("stream_reused: flow {} uses {} {} of another VM's stream {}",
                             request.flow_id, to_string(request.protocol), to_string(request.source),
                             stream.flow_id);

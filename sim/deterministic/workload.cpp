@@ -55,6 +55,34 @@ Status Workload::check_connectivity(Duration start_time) const {
       return make_error("{} on {} cannot connect", vm.name(), vm.host());
     }
   }
+  return check_replies(start_time);
+}
+
+void Workload::open_lasting_connections(const proto::Vm& vm, std::size_t count) {
+  for (std::size_t index = 0; index < count; ++index) {
+    open_flow(vm, IpProtocol::Tcp, kUnlimitedLifetime);
+  }
+}
+
+void Workload::replace_guest(const std::string& interface) {
+  guests_.at(interface).address = ++last_guest_address_;
+  for (Flow* flow : vm_flows_[interface]) {
+    flow->state = State::Ended;
+  }
+}
+
+HostNode& Workload::move_guest(const std::string& interface, HostNode& host) {
+  for (Flow* flow : vm_flows_[interface]) {
+    flow->is_exempt |= flow->state == State::Established && !is_protected(*flow);
+    world_.result.event_counts["connections that must survive a migration"] += is_protected(*flow);
+    flow->host = &host;
+  }
+  HostNode& previous_host = get_guest_host(interface);
+  guests_.at(interface).hosts.push_back(&host);
+  return previous_host;
+}
+
+Status Workload::check_replies(Duration start_time) const {
   for (const Flow& flow : flows_) {
     if (flow.state == State::Established && flow.reply_time < start_time) {
       return make_error("flow {} on {} gets neither a reply nor a reset", flow.id,
@@ -72,6 +100,10 @@ void Workload::receive_packet(const std::string& interface, std::span<const std:
   if (flow_index >= flows.size() || packet->source.address != kServerAddress ||
       packet->destination.address != kPrivateAddress) {
     world_.report_violation("unsolicited_delivered: {} received a packet for no socket", interface);
+  } else if (packet->flow_id != 0 &&
+             get_flow_guest(packet->flow_id) != get_guest_address(interface)) {
+    world_.report_violation("misdelivered: {} received the reply to flow {} of another guest on {}",
+                            interface, packet->flow_id, flows_.at(packet->flow_id - 1).interface);
   } else if (packet->flow_id == 0) {
     // A bare acknowledgment only asks for the SYN again.
     if (packet->tcp_flags != kTcpAck) {
@@ -82,12 +114,11 @@ void Workload::receive_packet(const std::string& interface, std::span<const std:
       world_.streams.record_delivery(*packet, flow.public_endpoint, flow.lease_id);
     }
     handle_reply(*flows[flow_index], packet->tcp_flags);
-  } else if (const Flow& earlier = flows_.at(packet->flow_id - 1);
-             earlier.interface == interface && !is_protected(earlier)) {
+  } else if (!is_protected(flows_.at(packet->flow_id - 1))) {
     world_.count_event("late replies on a tuple that their own VM has reused");
   } else {
-    world_.report_violation("misdelivered: {} received the reply to flow {} of {}", interface,
-                            packet->flow_id, get_interface(packet->flow_id));
+    world_.report_violation("misdelivered: {} received the reply to flow {} of another socket",
+                            interface, packet->flow_id);
   }
 }
 
@@ -122,7 +153,8 @@ void Workload::open_flow(const proto::Vm& vm, IpProtocol protocol, Duration life
   std::vector<Flow*>& flows = vm_flows_[vm.interface()];
   flows_.push_back({.id = static_cast<std::uint32_t>(flows_.size() + 1),
                     .interface = vm.interface(),
-                    .host = &find_node(world_.hosts, vm.host()),
+                    .guest_address = get_guest_address(vm.interface()),
+                    .host = &get_guest_host(vm.interface()),
                     .protocol = protocol,
                     .private_port = static_cast<std::uint16_t>(kFirstPrivatePort + flows.size()),
                     .start_time = world_.scheduler.get_time(),
@@ -159,9 +191,12 @@ void Workload::send_packet(const Flow& flow, std::uint8_t tcp_flags, std::uint32
                             server,        tcp_flags,
                             sequence,      sequence,
                             flow.id,       time_ms};
-  flow.host->post_packet(0s, [&flow, bytes = encode_packet(packet)]() mutable {
-    flow.host->receive_vm_packet(flow.interface, bytes);
-  });
+  flow.host->post_packet(0s,
+                         [this, &flow, host = flow.host, bytes = encode_packet(packet)]() mutable {
+                           if (flow.guest_address == get_guest_address(flow.interface)) {
+                             host->receive_vm_packet(flow.interface, bytes);
+                           }
+                         });
 }
 
 void Workload::handle_reply(Flow& flow, std::uint8_t tcp_flags) {
@@ -192,8 +227,9 @@ bool Workload::is_declared(const Flow& flow) const {
 
 bool Workload::is_protected(const Flow& flow) const {
   const auto exemption = exemption_end_times_.find(flow.host->get_index());
-  return flow.protocol == IpProtocol::Tcp && flow.state == State::Established &&
-         is_declared(flow) && !world_.lease_checker.is_revocation_justified(flow.lease_id) &&
+  return flow.protocol == IpProtocol::Tcp && flow.state == State::Established && !flow.is_exempt &&
+         flow.start_time > guests_.at(flow.interface).exemption_end_time && is_declared(flow) &&
+         !world_.lease_checker.is_revocation_justified(flow.lease_id) &&
          (exemption == exemption_end_times_.end() || flow.start_time > exemption->second) &&
          std::ranges::count(exempt_addresses_, flow.public_endpoint.address) == 0;
 }

@@ -26,12 +26,39 @@ class Workload {
   /// Succeeds if every VM has a connection, and every open one had a reply since `start_time`.
   Status check_connectivity(Duration start_time) const;
 
+  /// Succeeds if every open connection had a reply since `start_time`.
+  Status check_replies(Duration start_time) const;
+  /// Opens TCP connections that stay open.
+  void open_lasting_connections(const proto::Vm& vm, std::size_t count);
+
+  void add_guest(const std::string& interface, HostNode& host) {
+    guests_[interface] = {.address = ++last_guest_address_, .hosts = {&host}};
+  }
+  /// Gives the interface to a guest with another address.
+  void replace_guest(const std::string& interface);
+  /// Returns the previous host.
+  HostNode& move_guest(const std::string& interface, HostNode& host);
+  HostNode& get_guest_host(const std::string& interface) const {
+    return *guests_.at(interface).hosts.back();
+  }
+  std::uint64_t get_guest_address(const std::string& interface) const {
+    return guests_.at(interface).address;
+  }
+  /// Exempts from P4 the flows of a guest that start before `end_time`.
+  void exempt_guest(const std::string& interface, Duration end_time) {
+    guests_.at(interface).exemption_end_time = end_time;
+  }
+
   void receive_packet(const std::string& interface, std::span<const std::uint8_t> bytes);
   void record_public_endpoint(std::uint32_t flow_id, Endpoint endpoint);
-  const std::string& get_interface(std::uint32_t flow_id) const {
-    return flows_.at(flow_id - 1).interface;
+  /// Returns the address of the guest that has opened the flow.
+  std::uint64_t get_flow_guest(std::uint32_t flow_id) const {
+    return flows_.at(flow_id - 1).guest_address;
   }
-  const HostNode& get_host(std::uint32_t flow_id) const { return *flows_.at(flow_id - 1).host; }
+  /// Returns the hosts on which the flow's interface has been.
+  const std::vector<HostNode*>& list_hosts(std::uint32_t flow_id) const {
+    return guests_.at(flows_.at(flow_id - 1).interface).hosts;
+  }
 
   /// Exempts from P4 the flows of `host` that start before `end_time`.
   void exempt_host(const Node& host, Duration end_time);
@@ -48,6 +75,7 @@ class Workload {
   struct Flow {
     std::uint32_t id = 0;
     std::string interface;
+    std::uint64_t guest_address = 0;
     HostNode* host = nullptr;
     IpProtocol protocol = IpProtocol::Tcp;
     std::uint16_t private_port = 0;
@@ -58,6 +86,15 @@ class Workload {
     Duration reply_time{};
     Endpoint public_endpoint;
     LeaseId lease_id;
+    /// It was not protected when its guest left a host.
+    bool is_exempt = false;
+  };
+
+  struct Guest {
+    std::uint64_t address = 0;
+    /// The last one is the current one.
+    std::vector<HostNode*> hosts;
+    Duration exemption_end_time = Duration::min();
   };
 
   void open_flow(const proto::Vm& vm, IpProtocol protocol, Duration lifetime);
@@ -73,6 +110,8 @@ class Workload {
   std::deque<Flow> flows_;
   /// By interface, indexed by the private port.
   std::map<std::string, std::vector<Flow*>> vm_flows_;
+  std::map<std::string, Guest> guests_;
+  std::uint64_t last_guest_address_ = 0;
   std::map<std::size_t, Duration> exemption_end_times_;
   std::map<std::size_t, Duration> silence_end_times_;
   std::vector<Ipv4Address> exempt_addresses_;

@@ -7,6 +7,7 @@
 #include "sim/deterministic/host_node.h"
 #include "sim/deterministic/internet.h"
 #include "sim/deterministic/lease_checker.h"
+#include "sim/deterministic/migrations.h"
 #include "sim/deterministic/region.h"
 #include "sim/deterministic/simulation.h"
 #include "sim/deterministic/streams.h"
@@ -27,6 +28,7 @@ inline constexpr std::int64_t kStartUnixMilliseconds = 1'800'000'000'000;
 struct World {
   World(std::uint64_t seed, const RunOptions& options)
       : prints_trace(options.prints_trace),
+        has_migrations(options.has_migrations),
         random(seed),
         stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s),
         has_zones(seed % 8 == 7) {}
@@ -60,6 +62,7 @@ struct World {
   }
 
   bool prints_trace;
+  bool has_migrations;
   RunResult result;
   Random random;
   Duration stream_reuse_delay;
@@ -82,6 +85,7 @@ struct World {
   Region region{*this};
   Workload workload{*this};
   Streams streams{*this};
+  Migrations migrations{*this};
 
   /// Every node, by index.
   std::vector<Node*> nodes;

@@ -14,8 +14,8 @@ AgentCore::AgentCore(std::vector<HostOptions> hosts, AgentEnvironment& environme
       host_slots_(hosts.size()),
       last_event_time_(current_time),
       loss_check_time_(current_time) {
-  const SharedServices services{environment_, border_selector_, borders_, ports_,
-                                admission_.get_summary()};
+  const SharedServices services{environment_, border_selector_, borders_,
+                                ports_,       tunnel_,          admission_.get_summary()};
   for (HostIndex index = 0; index < hosts.size(); ++index) {
     hosts_.push_back(
         std::make_unique<HostAgent>(index, std::move(hosts[index]), services, current_time));
@@ -46,11 +46,32 @@ void AgentCore::handle_update(HostIndex host_index, const proto::AgentUpdate& up
   finish_event(current_time);
 }
 
+void AgentCore::handle_peer_message(std::string_view sender, proto::MigrationMessage message,
+                                    MonotonicTime current_time) {
+  begin_event(current_time);
+  if (const auto host = host_indexes_.find(HostId(message.recipient_host_id()));
+      host != host_indexes_.end()) {
+    hosts_[host->second]->get_migrator().handle_message(sender, std::move(message), current_time);
+    run_host(host->second, current_time);
+  }
+  finish_event(current_time);
+}
+
+void AgentCore::handle_guest_change(MonotonicTime current_time) {
+  begin_event(current_time);
+  for (HostIndex host_index = 0; host_index < hosts_.size(); ++host_index) {
+    if (host_slots_[host_index].has_moves) {
+      run_host(host_index, current_time);
+    }
+  }
+  finish_event(current_time);
+}
+
 void AgentCore::handle_device_loss(VmId vm_id, MonotonicTime current_time) {
   begin_event(current_time);
   if (const PortOwner* owner = ports_.find_owner(get_device_port(vm_id))) {
     const HostIndex host_index = owner->host_index;
-    hosts_[host_index]->reset_vm(vm_id, current_time);
+    hosts_[host_index]->get_migrator().handle_guest_loss(vm_id, current_time);
     run_host(host_index, current_time);
   }
   finish_event(current_time);
@@ -191,10 +212,13 @@ void AgentCore::finish_event(MonotonicTime current_time) {
   for (const HostIndex host_index : hosts_with_traffic_) {
     host_slots_[host_index].has_traffic = false;
     HostAgent& host = *hosts_[host_index];
-    if (host.get_translator().get_next_deadline() <= current_time) [[unlikely]] {
+    const MonotonicTime deadline = host_slots_[host_index].has_moves
+                                       ? host.get_next_deadline()
+                                       : host.get_translator().get_next_deadline();
+    if (deadline <= current_time) [[unlikely]] {
       run_host(host_index, current_time);
     } else {
-      schedule_host(host_index, host.get_translator().get_next_deadline());
+      schedule_host(host_index, deadline);
     }
   }
   hosts_with_traffic_.clear();
@@ -205,6 +229,7 @@ void AgentCore::finish_event(MonotonicTime current_time) {
 void AgentCore::run_host(HostIndex host_index, MonotonicTime current_time) {
   apply_border_changes(current_time);
   hosts_[host_index]->handle_timeout(current_time);
+  host_slots_[host_index].has_moves = hosts_[host_index]->get_migrator().is_active();
   schedule_host(host_index, hosts_[host_index]->get_next_deadline());
 }
 

@@ -84,7 +84,13 @@ class AgentCore {
   /// Reports that kernel programs have forwarded packets, so that their borders are probed.
   void handle_kernel_traffic(HostIndex host_index, MonotonicTime current_time);
 
-  /// Ends the VM's flows: a new interface with the same name may belong to another guest.
+  /// `sender` is the name in the certificate of an agent.
+  void handle_peer_message(std::string_view sender, proto::MigrationMessage message,
+                           MonotonicTime current_time);
+  /// See DeviceBackend::get_guest_status.
+  void handle_guest_change(MonotonicTime current_time);
+  /// Ends the VM's flows, unless they move to another host soon: a new interface with the same name
+  /// may belong to another guest.
   void handle_device_loss(VmId vm_id, MonotonicTime current_time);
   /// Makes the VM's host report now, so that a controller answers.
   void request_report(VmId vm_id, MonotonicTime current_time);
@@ -125,6 +131,8 @@ class AgentCore {
     MonotonicTime scheduled_deadline = kNoDeadline;
     HostId host_id;
     bool has_traffic = false;
+    /// See Migrator::is_active.
+    bool has_moves = false;
   };
   using TimerEntry = std::pair<MonotonicTime, HostIndex>;
 
@@ -145,9 +153,14 @@ class AgentCore {
   void read_link_datagram(const Datagram& datagram, MonotonicTime current_time);
   void handle_control_frame(Endpoint sender, const tunnel::Frame& frame, HostIndex host_index,
                             MonotonicTime current_time);
+  /// Returns true if one of the host's moves has taken the packet of a data frame from `sender`.
+  bool divert_frame(Ipv4Address sender, const tunnel::Frame& frame, HostIndex host_index,
+                    MonotonicTime current_time);
+  void record_host_traffic(HostIndex host_index);
   void assign_host(nat::Packet& packet, HostIndex host_index);
   /// Looks up each packet's `port_handle`, and returns the packets whose port has a VM.
-  std::span<nat::Packet> identify_senders(std::span<nat::Packet> packets);
+  std::span<nat::Packet> identify_senders(std::span<nat::Packet> packets,
+                                          MonotonicTime current_time);
   void add_outbound_packet(PortHandle port, std::span<std::uint8_t> bytes,
                            MonotonicTime current_time);
   void forward_outbound_batch(MonotonicTime current_time);

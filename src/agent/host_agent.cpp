@@ -35,7 +35,9 @@ HostAgent::HostAgent(HostIndex index, HostOptions options, SharedServices servic
       demands_(translator_),
       scheduler_(combine_hashes(options.seed, 3), current_time),
       losses_(translator_, services.borders, leases_, combine_hashes(options.seed, 7)),
-      egress_(combine_hashes(options.seed, 8)) {
+      egress_(combine_hashes(options.seed, 8)),
+      migrator_({*this, translator_, vms_, services.ports, services.border_selector, view_,
+                 services.tunnel, combine_hashes(options.seed, 9) | 1}) {
   session_.handle_close(current_time);
   services_.environment.record_process_nonce(index_, registration_.get_process_nonce());
 }
@@ -125,6 +127,7 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
   }
   translator_.set_control_plane_reachable(session_.is_control_plane_reachable(), current_time);
   translator_.set_long_holds_enabled(has_feature(view_.get_enabled_features(), Feature::LongHolds));
+  migrator_.handle_timeout(current_time);
   if (current_time >= translator_.get_next_deadline()) {
     translator_.handle_timeout(current_time);
   }
@@ -148,7 +151,40 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
 MonotonicTime HostAgent::get_next_deadline() const {
   return std::min({translator_.get_next_deadline(), session_.get_next_deadline(),
                    get_report_deadline(), scheduler_.get_heartbeat_deadline(),
-                   queries_.get_next_deadline(), device_poll_time_});
+                   queries_.get_next_deadline(), device_poll_time_, migrator_.get_next_deadline()});
+}
+
+std::optional<nat::ProbationProgress> HostAgent::find_probation_progress(LeaseId lease_id) const {
+  const auto held = leases_.get_leases().find(lease_id);
+  const bool is_routed = held != leases_.get_leases().end() &&
+                         services_.borders.get_forwarding_revision() >= held->second.revision;
+  return translator_.find_probation_progress(lease_id, is_routed,
+                                             services_.borders.can_probe_addresses());
+}
+
+bool HostAgent::divert_generated_packet(LeaseId lease_id, std::span<const std::uint8_t> packet) {
+  if (nat::is_lease_alias(lease_id)) {
+    migrator_.send_to_source(lease_id, packet);
+    return true;
+  }
+  // A reset could pass a lagging border, and end a flow that has moved.
+  return migrator_.is_lease_relayed(lease_id);
+}
+
+void HostAgent::send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) {
+  if (!divert_generated_packet(lease_id, packet) &&
+      !services_.border_selector.send_packet(probe_.host_id, lease_id, packet)) {
+    count_unroutable_packet();
+  }
+}
+
+void HostAgent::send_fragment_to_border(LeaseId flow_lease_id, LeaseId lease_id,
+                                        std::span<const std::uint8_t> fragment) {
+  if (!divert_generated_packet(lease_id, fragment) &&
+      !services_.border_selector.send_on_flow_path(probe_.host_id, flow_lease_id, lease_id,
+                                                   fragment)) {
+    count_unroutable_packet();
+  }
 }
 
 void HostAgent::send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) {
@@ -156,7 +192,8 @@ void HostAgent::send_to_vm(PortHandle port, std::span<const std::uint8_t> packet
 }
 
 void HostAgent::record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) {
-  if (const proto::Vm* vm = vms_.find_declaration(flow.vm_id)) {
+  if (const proto::Vm* vm = vms_.find_declaration(flow.vm_id);
+      vm != nullptr && !migrator_.is_lease_relayed(flow.lease_id)) {
     services_.environment.record_flow_event(event, flow, *vm);
   }
 }
@@ -184,6 +221,7 @@ void HostAgent::save_checkpoint() {
   long_holds_.export_state(checkpoint);
   witness_.export_state(checkpoint);
   losses_.export_state(checkpoint);
+  checkpoint.set_migration(migrator_.export_state());
   services_.environment.save_checkpoint(index_, checkpoint);
 }
 
@@ -202,7 +240,9 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   losses_.import_state(checkpoint);
   apply_tunnel_config();
   long_holds_.import_state(checkpoint, current_time);
-  vms_.apply_config(view_.get_config(), current_time);
+  BLOCKNAT_RETURN_IF_ERROR(migrator_.import_state(checkpoint.migration(), current_time));
+  apply_vms(view_.get_config(), current_time);
+  migrator_.resume_arrivals(current_time);
   leases_.import_state(checkpoint, probe_.revision, current_time);
   // The predecessor may have died while it applied the view.
   for (const proto::HandoverLease& held : checkpoint.leases()) {
@@ -213,6 +253,8 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
   for (const auto& [lease_id, lease] : view_.get_leases()) {
     leases_.update_lease(lease, probe_.revision, current_time);
   }
+  migrator_.resume_leases();
+  migrator_.apply_view(/*is_registered=*/true, current_time);
   translator_.finish_recovery(current_time);
   save_checkpoint();
   return {};
@@ -221,6 +263,13 @@ Status HostAgent::resume(const proto::HandoverHost& checkpoint, MonotonicTime cu
 void HostAgent::apply_stored_declaration(const proto::HostConfig& config,
                                          MonotonicTime current_time) {
   has_stored_declaration_ = true;
+  apply_vms(config, current_time);
+}
+
+void HostAgent::apply_vms(proto::HostConfig config, MonotonicTime current_time) {
+  if (!is_registered()) {
+    config.clear_moves();
+  }
   vms_.apply_config(config, current_time);
 }
 
@@ -250,6 +299,9 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
   const bool has_lost_lease = !std::ranges::all_of(
       changes.removed_leases,
       [this](const proto::Lease& lease) { return leases_.is_released(LeaseId(lease.lease_id())); });
+  if (has_new_config && is_registered()) {
+    migrator_.prepare_view(current_time);
+  }
   if (has_new_config || change != Registration::Change::None || !changes.updated_leases.empty() ||
       has_lost_lease) {
     save_checkpoint();
@@ -269,13 +321,16 @@ void HostAgent::apply_changes(const HostViewChanges& changes, MonotonicTime curr
     if (usage_.record_removed_vms(get_components(), view_.get_config(), current_time)) {
       scheduler_.request_statistics();
     }
-    vms_.apply_config(view_.get_config(), current_time);
+    apply_vms(view_.get_config(), current_time);
     scheduler_.request_immediate_report();
   }
   if (change == Registration::Change::Registered) {
     handle_registration(current_time);
   } else if (is_registered()) {
     apply_lease_changes(changes, current_time);
+  }
+  if (has_new_config || change != Registration::Change::None || !changes.removed_leases.empty()) {
+    migrator_.apply_view(is_registered(), current_time);
   }
 }
 
@@ -356,12 +411,12 @@ void HostAgent::collect_translator_changes(MonotonicTime current_time) {
 }
 
 RequestStatus HostAgent::get_request_status(MonotonicTime current_time) const {
-  const bool has_request = is_registered() ? demands_.has_grantable_demand() ||
-                                                 leases_.has_unconfirmed_releases() ||
-                                                 long_holds_.has_unconfirmed_batch()
-                                           : registration_.is_requesting(current_time);
+  const bool has_request =
+      is_registered() ? demands_.has_grantable_demand() || leases_.has_unconfirmed_releases() ||
+                            long_holds_.has_unconfirmed_batch() || migrator_.has_request()
+                      : registration_.is_requesting(current_time);
   return {.has_request = has_request,
-          .is_urgent = !is_registered() || demands_.has_urgent_demand(),
+          .is_urgent = !is_registered() || demands_.has_urgent_demand() || migrator_.has_request(),
           .has_unanswered_request = session_.has_unanswered_request(),
           .has_constrained_pool = demands_.has_constrained_pool(),
           .awaits_update = demands_.has_demand() || view_.get_revision() == Revision{}};
@@ -389,6 +444,7 @@ void HostAgent::send_report(MonotonicTime current_time) {
     demands_.fill_report(report);
     long_holds_.fill_report(report, current_time);
     leases_.fill_report(report, /*awaits_long_holds=*/can_report_long_holds());
+    migrator_.fill_report(report);
   }
   for (proto::AgentQueryResult& result : std::exchange(query_results_, {})) {
     *report.add_query_results() = std::move(result);

@@ -14,6 +14,7 @@
 #include "agent/control/usage_reporter.h"
 #include "agent/control/vm_reconciler.h"
 #include "agent/control/witness.h"
+#include "agent/migration/migrator.h"
 #include "agent/nat/heap_table_store.h"
 #include "agent/overload/overload_summary.h"
 #include "agent/paths/border_monitor.h"
@@ -42,6 +43,7 @@ struct SharedServices {
   BorderSelector& border_selector;
   BorderMonitor& borders;
   VmPortTable& ports;
+  Bundler& tunnel;
   const OverloadSummary& overloads;
 };
 
@@ -58,7 +60,7 @@ struct HostCounters {
 
 /// One host's side of the control protocol. It reconciles the host's Translator with the committed
 /// state and reports demands and releases. AgentCore is its only driver.
-class alignas(64) HostAgent final : public nat::TranslatorSink {
+class alignas(64) HostAgent final : public nat::TranslatorSink, migration::MigrationHost {
  public:
   HostAgent(HostIndex index, HostOptions options, SharedServices services,
             MonotonicTime current_time);
@@ -80,21 +82,12 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
 
-  void reset_vm(VmId vm_id, MonotonicTime current_time) { vms_.reset_vm(vm_id, current_time); }
-  void request_report() { scheduler_.request_immediate_report(); }
+  void request_report() override { scheduler_.request_immediate_report(); }
+  std::optional<nat::ProbationProgress> find_probation_progress(LeaseId lease_id) const override;
 
-  void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override {
-    if (!services_.border_selector.send_packet(probe_.host_id, lease_id, packet)) {
-      count_unroutable_packet();
-    }
-  }
+  void send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) override;
   void send_fragment_to_border(LeaseId flow_lease_id, LeaseId lease_id,
-                               std::span<const std::uint8_t> fragment) override {
-    if (!services_.border_selector.send_on_flow_path(probe_.host_id, flow_lease_id, lease_id,
-                                                     fragment)) {
-      count_unroutable_packet();
-    }
-  }
+                               std::span<const std::uint8_t> fragment) override;
   void count_unroutable_packet() { ++counters_.unroutable_packets; }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
@@ -114,6 +107,8 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   bool is_registered() const { return registration_.is_registered(); }
   nat::Translator& get_translator() { return translator_; }
   const nat::Translator& get_translator() const { return translator_; }
+  migration::Migrator& get_migrator() { return migrator_; }
+  const migration::Migrator& get_migrator() const { return migrator_; }
   const HostView& get_view() const { return view_; }
   const SessionMonitor& get_session() const { return session_; }
   const VmReconciler& get_vms() const { return vms_; }
@@ -133,6 +128,22 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   const SharedServices& get_services() const { return services_; }
 
  private:
+  void send_to_peer(const proto::Host& peer, const proto::MigrationMessage& message) override {
+    services_.environment.send_to_peer(index_, peer, message);
+  }
+  bool is_control_plane_reachable() const override { return session_.is_control_plane_reachable(); }
+  void withdraw_lease(LeaseId lease_id, MonotonicTime current_time) override {
+    leases_.withdraw_lease(lease_id, current_time);
+  }
+  bool has_border_before(tunnel::LogPosition revision) const override {
+    return services_.borders.has_forwarding_border_before(revision);
+  }
+  void log_event(std::string_view message) override { services_.environment.log_event(message); }
+
+  /// Returns true if a move has taken or dropped a packet that the translator has generated.
+  bool divert_generated_packet(LeaseId lease_id, std::span<const std::uint8_t> packet);
+  /// Only a registered host takes part in the moves of `config`.
+  void apply_vms(proto::HostConfig config, MonotonicTime current_time);
   bool conflicts_with_view(const proto::AgentUpdate& update) const;
   void apply_changes(const HostViewChanges& changes, MonotonicTime current_time);
   void handle_supersession(MonotonicTime current_time);
@@ -144,7 +155,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   }
   /// Call it before a change of the view, the incarnation or the leases has any effect outside this
   /// object, so that a successor never knows less than its predecessor has used or said (S6).
-  void save_checkpoint();
+  void save_checkpoint() override;
   void accept_queries(const proto::AgentUpdate& update, MonotonicTime current_time);
   void add_query_result(const QueryScheduler::Query& query, MonotonicTime current_time);
   void collect_translator_changes(MonotonicTime current_time);
@@ -175,6 +186,7 @@ class alignas(64) HostAgent final : public nat::TranslatorSink {
   ReportScheduler scheduler_;
   ReplyLossTracker losses_;
   DirectEgress egress_;
+  migration::Migrator migrator_;
   Witness witness_;
   UsageReporter usage_;
   RefusalTimes refusal_times_;

@@ -1,6 +1,7 @@
 // The part of AgentCore that carries packets between its ports and the hosts' translators.
 
 #include "agent/agent_core.h"
+#include "agent/nat/vm.h"
 
 namespace blocknat::agent {
 namespace {
@@ -91,6 +92,10 @@ void AgentCore::read_tunnel_datagram(const Datagram& datagram, MonotonicTime cur
           handle_control_frame(datagram.peer, frame, host_index, current_time);
           return;
         }
+        if (host_slots_[host_index].has_moves &&
+            divert_frame(datagram.peer.address, frame, host_index, current_time)) [[unlikely]] {
+          return;
+        }
         nat::Packet& packet = batch_[batch_size_++];
         packet = nat::make_packet(frame.get_packet(), frame.get_lease_id());
         assign_host(packet, host_index);
@@ -105,15 +110,31 @@ void AgentCore::read_tunnel_datagram(const Datagram& datagram, MonotonicTime cur
 }
 
 void AgentCore::discard_undeclared_datagram(const Datagram& datagram, MonotonicTime current_time) {
-  ++counters_.drops[IngressDrop::UndeclaredBorder];
+  bool is_from_peer = false;
   // The sender may be a border that was added while this host could not reach the controllers.
   visit_host_frames(datagram, host_indexes_, [&](const tunnel::Frame& frame, HostIndex host_index) {
-    if (frame.get_kind() == tunnel::FrameKind::Data) {
+    if (frame.get_kind() != tunnel::FrameKind::Data) {
+      return;
+    }
+    if (nat::is_lease_alias(frame.get_lease_id())) {
+      is_from_peer |= divert_frame(datagram.peer.address, frame, host_index, current_time);
+    } else {
       nat::Packet packet = nat::make_packet(frame.get_packet(), frame.get_lease_id());
       assign_host(packet, host_index);
       packet.translator->record_discarded_packet(packet, current_time);
     }
   });
+  counters_.drops[IngressDrop::UndeclaredBorder] += is_from_peer ? 0 : 1;
+}
+
+bool AgentCore::divert_frame(Ipv4Address sender, const tunnel::Frame& frame, HostIndex host_index,
+                             MonotonicTime current_time) {
+  record_host_traffic(host_index);
+  migration::Migrator& migrator = hosts_[host_index]->get_migrator();
+  const LeaseId lease_id = frame.get_lease_id();
+  return nat::is_lease_alias(lease_id)
+             ? migrator.handle_peer_frame(sender, lease_id, frame.get_packet(), current_time)
+             : migrator.divert_inbound(lease_id, frame.get_packet(), current_time);
 }
 
 void AgentCore::read_link_datagram(const Datagram& datagram, MonotonicTime current_time) {
@@ -177,10 +198,14 @@ void AgentCore::handle_control_frame(Endpoint sender, const tunnel::Frame& frame
   }
 }
 
-inline void AgentCore::assign_host(nat::Packet& packet, HostIndex host_index) {
+inline void AgentCore::record_host_traffic(HostIndex host_index) {
   if (!std::exchange(host_slots_[host_index].has_traffic, true)) {
     hosts_with_traffic_.push_back(host_index);
   }
+}
+
+inline void AgentCore::assign_host(nat::Packet& packet, HostIndex host_index) {
+  record_host_traffic(host_index);
   packet.translator = &hosts_[host_index]->get_translator();
   __builtin_prefetch(packet.translator);
 }
@@ -195,7 +220,8 @@ inline void AgentCore::add_outbound_packet(PortHandle port, std::span<std::uint8
   }
 }
 
-std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packets) {
+std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packets,
+                                                   MonotonicTime current_time) {
   // In a loop of their own, the cache misses of the lookups overlap.
   std::array<const PortOwner*, kBatchSize> owners;
   for (std::size_t index = 0; index < packets.size(); ++index) {
@@ -210,6 +236,13 @@ std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packet
     nat::Packet& packet = packets[known_count] = packets[index];
     packet.vm_index = owners[index]->vm_index;
     assign_host(packet, owners[index]->host_index);
+    if (const HostIndex host_index = owners[index]->host_index;
+        host_slots_[host_index].has_moves &&
+        hosts_[host_index]->get_migrator().divert_outbound(
+            packet.translator->find_vm(packet.vm_index)->get_id(), packet.get_bytes(),
+            current_time)) [[unlikely]] {
+      continue;
+    }
     batch_hosts_[known_count++] = owners[index]->host_index;
   }
   return packets.first(known_count);
@@ -217,12 +250,16 @@ std::span<nat::Packet> AgentCore::identify_senders(std::span<nat::Packet> packet
 
 void AgentCore::forward_outbound_batch(MonotonicTime current_time) {
   const std::span packets =
-      identify_senders(std::span(batch_).first(std::exchange(batch_size_, 0)));
+      identify_senders(std::span(batch_).first(std::exchange(batch_size_, 0)), current_time);
   const std::size_t new_flow_count = nat::translate_outbound(packets, current_time);
   admission_.record_packets(packets.size(), new_flow_count);
   for (std::size_t index = 0; index < packets.size(); ++index) {
     const nat::Packet& packet = packets[index];
     const HostIndex host_index = batch_hosts_[index];
+    if (packet.should_forward && nat::is_lease_alias(packet.lease_id)) [[unlikely]] {
+      hosts_[host_index]->send_to_border(packet.lease_id, packet.get_bytes());
+      continue;
+    }
     // Unlike HostAgent::send_to_border, this reads no cache line of the host.
     if (packet.should_forward &&
         !border_selector_.send_packet(host_slots_[host_index].host_id, packet.lease_id,

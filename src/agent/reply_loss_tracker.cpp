@@ -127,7 +127,7 @@ std::vector<Ipv4Address> ReplyLossTracker::select_probed_addresses(MonotonicTime
   for (const Ipv4Address address : translator_.list_public_addresses()) {
     if (leases_.has_lease_on_address(address)) {
       addresses.push_back(address);
-    } else {
+    } else if (!translator_.get_leases().has_borrowed_lease(address)) {
       translator_.set_address_reachable(address, /*is_reachable=*/true, current_time);
     }
   }

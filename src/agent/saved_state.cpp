@@ -25,12 +25,8 @@ FloodLimits import_flood_limits(const proto::HandoverState& state) {
 }
 
 void export_probations(const HostAgent& host, proto::HandoverState& state) {
-  const BorderMonitor& borders = host.get_services().borders;
   for (const auto& [lease_id, held] : host.get_leases().get_leases()) {
-    const auto progress = host.get_translator().find_probation_progress(
-        lease_id, borders.get_forwarding_revision() >= held.revision,
-        borders.can_probe_addresses());
-    if (progress) {
+    if (const auto progress = host.find_probation_progress(lease_id)) {
       proto::HandoverProbation& probation = *state.add_probations();
       probation.set_lease_id(lease_id.get_value());
       probation.set_remaining_ms(
@@ -75,6 +71,7 @@ Status AgentCore::import_state(const SavedState& state, MonotonicTime current_ti
   import_probations(state.handover, host);
   borders_.assume_inherited_relays(current_time);
   index_host(0);
+  host_slots_[0].has_moves = host.get_migrator().is_active();
   schedule_host(0, current_time);
   apply_border_changes(current_time);
   for (const std::uint32_t border_id : state.handover.failed_border_ids()) {

@@ -41,6 +41,34 @@ void visit_reasons(Visit visit) {
   }
 }
 
+void collect_migration_metrics(const AgentCore& core, MetricsWriter& metrics) {
+  using Counters = migration::MigrationCounters;
+  const auto sum = [&](std::uint64_t Counters::* counter) {
+    return sum_hosts(
+        core, [&](const HostAgent& host) { return host.get_migrator().get_counters().*counter; });
+  };
+  for (const auto& [result, counter] : {std::pair("completed", &Counters::completed_moves),
+                                        std::pair("failed", &Counters::failed_moves)}) {
+    metrics.add_counter("blocknat_agent_migrations_total", "Moves of a VM's flows to this host.",
+                        sum(counter), {{"result", result}});
+  }
+  for (const auto& [event, counter] : {std::pair("sent", &Counters::sent_records),
+                                       std::pair("received", &Counters::received_records),
+                                       std::pair("lost", &Counters::lost_records)}) {
+    metrics.add_counter("blocknat_agent_migration_records_total", "Flow records of moves.",
+                        sum(counter), {{"event", event}});
+  }
+  for (const auto& [event, counter] : {std::pair("relayed", &Counters::relayed_packets),
+                                       std::pair("dropped", &Counters::dropped_packets)}) {
+    metrics.add_counter("blocknat_agent_migration_packets_total",
+                        "Packets that were relayed for a move, or waited too long for one.",
+                        sum(counter), {{"event", event}});
+  }
+  metrics.add_counter("blocknat_agent_migration_rejected_messages_total",
+                      "Messages of other agents about no move that this host has with them.",
+                      sum(&Counters::rejected_messages));
+}
+
 void collect_traffic_metrics(const MonitoredComponents& components, MetricsWriter& metrics) {
   const AgentCore& core = components.core;
   const auto add_direction = [&](const char* direction, auto packets, auto bytes) {
@@ -255,6 +283,7 @@ std::uint64_t count_leases(const AgentCore& core) {
 
 void collect_metrics(const MonitoredComponents& components, MetricsWriter& metrics) {
   collect_traffic_metrics(components, metrics);
+  collect_migration_metrics(components.core, metrics);
   collect_drop_metrics(components, metrics);
   collect_host_metrics(components.core, metrics);
   collect_grant_metrics(components.core, metrics);

@@ -49,6 +49,7 @@ GuestPort::Handlers DeviceManager::make_guest_handlers(VmId vm_id) {
   return {.on_packets = std::bind_front(handlers_.on_packets, vm_id),
           .end_flows = std::bind_front(handlers_.on_loss, vm_id),
           .save_owner = [this] { save_owners(); },
+          .on_guest_change = [this] { guest_change_timer_.set_timeout(0s); },
           .request_confirmation = std::bind_front(handlers_.request_confirmation, vm_id),
           .schedule_request = [this](Duration delay) { schedule_requests(delay); }};
 }
@@ -125,6 +126,11 @@ void DeviceManager::prepare_detach(VmId vm_id) {
   if (Attachment* attachment = find_attachment(vm_id)) {
     attachment->is_detaching = true;
   }
+}
+
+GuestPort* DeviceManager::find_guest(VmId vm_id) const {
+  Attachment* attachment = find_attachment(vm_id);
+  return attachment != nullptr ? &attachment->guest : nullptr;
 }
 
 void DeviceManager::exchange_resets(const proto::DiagnosticsRequest& request,

@@ -24,6 +24,8 @@ class DeviceManager {
     /// The guest that owned the VM's flows is gone. Of the packets that are sent during the call,
     /// only resets are kept, for that guest.
     std::function<void(VmId)> on_loss;
+    /// GuestPort::has_accepted_guest has changed for some VM.
+    std::function<void()> on_guest_change;
     /// The VM's guest waits for confirm_declarations.
     std::function<void(VmId)> request_confirmation;
     /// Stores its argument with the flows, before it returns.
@@ -53,6 +55,8 @@ class DeviceManager {
   /// Applies the `additional_prefixes` and the first `guest_id` of an attached VM.
   void update_device(const proto::Vm& vm);
   void prepare_detach(VmId vm_id);
+  /// Returns null if the VM has no device.
+  GuestPort* find_guest(VmId vm_id) const;
   void exchange_resets(const proto::DiagnosticsRequest& request,
                        proto::DiagnosticsResponse& response);
   void detach_device(VmId vm_id);
@@ -146,6 +150,8 @@ class DeviceManager {
   PacketArena send_arena_;
   std::vector<Attachment*> attachments_with_packets_;
   MonotonicTime request_time_ = kNoDeadline;
+  /// The change may happen during a call from the core.
+  Timer guest_change_timer_{context_.loop, [this] { handlers_.on_guest_change(); }};
   Timer request_timer_{context_.loop, [this] { send_requests(); }};
   std::uint64_t request_generation_ = 0;
   /// Expires with this object, so that a queued result is ignored.

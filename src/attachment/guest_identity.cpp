@@ -272,7 +272,7 @@ GuestActions GuestIdentity::handle_timeout(const EthernetGateway& gateway, bool 
   const bool ends_flows =
       unanswered_probe_count_ == kMaxProbeCount && evidence_ != GuestEvidence::Label;
   unanswered_probe_count_ = std::min(unanswered_probe_count_, kMaxProbeCount) + 1;
-  if (unanswered_probe_count_ > kMaxProbeCount) {
+  if (is_absent()) {
     next_query_time_ = current_time + kAbsentProbeInterval;
   }
   last_probe_time_ = current_time;
@@ -296,7 +296,7 @@ GuestState GuestIdentity::get_state(MonotonicTime current_time) const {
     return has_save_failed_ ? GuestState::PinUnsaved : GuestState::SavingPin;
   }
   if (current_time >= get_reply_deadline()) {
-    return unanswered_probe_count_ > kMaxProbeCount ? GuestState::Absent : GuestState::Unresponsive;
+    return is_absent() ? GuestState::Absent : GuestState::Unresponsive;
   }
   return GuestState::Accepted;
 }

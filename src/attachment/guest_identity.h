@@ -154,6 +154,8 @@ class GuestIdentity {
   MonotonicTime get_next_deadline() const;
   /// Returns true from handle_closed_device_frames until a pass shows whether the device is open.
   bool is_checking_closed_device() const { return closed_device_check_.is_pending(); }
+  /// Returns true if the guest has left kMaxProbeCount ARP requests unanswered.
+  bool is_absent() const { return unanswered_probe_count_ > kMaxProbeCount; }
   /// Empty until the first change of the device, unless it is inherited.
   std::optional<FlowOwner> get_owner() const;
   GuestEvidence get_evidence() const { return evidence_; }

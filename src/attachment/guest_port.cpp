@@ -20,6 +20,7 @@ constexpr int kResetBatchSize = 128;
 constexpr Duration kResetBatchInterval = 10ms;
 constexpr Duration kMinResetQueryInterval = 250ms;
 constexpr Duration kMaxResetQueryInterval = 4s;
+constexpr Duration kGuestQueryInterval = 100ms;
 
 std::vector<std::span<std::uint8_t>> view_packets(std::vector<std::vector<std::uint8_t>>& copies) {
   return {copies.begin(), copies.end()};
@@ -44,7 +45,8 @@ GuestPort::GuestPort(EventLoop& loop, VmDevice& device, GuestIdentity identity, 
       identity_timer_(loop, [this] { handle_timeout(); }),
       deferral_timer_(loop, [this] { apply_state(); }),
       announcement_timer_(loop, [this] { send_announcement(); }),
-      station_timer_(loop, [this] { check_station(); }) {
+      station_timer_(loop, [this] { check_station(); }),
+      query_timer_(loop, [this] { query_sought_guest(); }) {
   device_.set_handlers({.on_readable = [this] { receive_packets(); },
                         .on_arp_frames =
                             [this] {
@@ -73,6 +75,7 @@ void GuestPort::handle_device_change(const DeviceChange& change, bool has_new_qu
   perform_actions(actions);
   if (has_new_queue) {
     send_announcement();
+    query_sought_guest();
   }
   start_resets();
 }
@@ -116,6 +119,9 @@ void GuestPort::perform_actions(const GuestActions& actions) {
     saved_owner_ = owner;
     handlers_.save_owner();
   }
+  if (std::exchange(had_accepted_guest_, has_accepted_guest()) != has_accepted_guest()) {
+    handlers_.on_guest_change();
+  }
   if (actions.arp_frame) {
     device_.send_arp_frame(*actions.arp_frame);
   }
@@ -155,6 +161,9 @@ void GuestPort::end_flows() {
   device_.take_station_change();
   discard_requests();
   counters_.closed_count += std::exchange(deferred_replies_, {}).size();
+  if (saved_owner_ && saved_owner_->mac_address != MacAddress{}) {
+    lost_mac_address_ = saved_owner_->mac_address;
+  }
   is_ending_flows_ = true;
   handlers_.end_flows();
   is_ending_flows_ = false;
@@ -171,6 +180,9 @@ bool GuestPort::check_frames() {
   const GuestActions actions = identity_.handle_frames(
       *device_.find_gateway(), device_.has_same_port(), get_monotonic_time());
   perform_actions(actions);
+  if (!has_accepted_guest() && is_seeking_guest_) {
+    query_timer_.set_timeout(0s);
+  }
   return !actions.drops_batch;
 }
 
@@ -293,9 +305,40 @@ void GuestPort::send_announcement() {
 void GuestPort::keep_reset(std::span<const std::uint8_t> packet) {
   if (identity_.get_evidence() == GuestEvidence::Label) {
     resets_.add_packet(packet, MacAddress{});
-  } else if (saved_owner_ && saved_owner_->mac_address != MacAddress{}) {
-    resets_.add_packet(packet, saved_owner_->mac_address);
+    return;
   }
+  const bool has_owner = saved_owner_ && saved_owner_->mac_address != MacAddress{};
+  if (const MacAddress mac_address =
+          ending_mac_address_.value_or(has_owner ? saved_owner_->mac_address : lost_mac_address_);
+      mac_address != MacAddress{}) {
+    resets_.add_packet(packet, mac_address);
+  }
+}
+
+bool GuestPort::has_accepted_guest() const {
+  return identity_.get_accepted_device_id() != 0 && identity_.get_mac_address() != MacAddress{} &&
+         !identity_.is_absent();
+}
+
+void GuestPort::set_ending_guest(const std::optional<MacAddress>& mac_address) {
+  ending_mac_address_ = mac_address;
+  start_resets();
+}
+
+void GuestPort::set_seeking_guest(bool is_seeking) {
+  is_seeking_guest_ = is_seeking;
+  query_timer_.set_timeout(0s);
+}
+
+void GuestPort::query_sought_guest() {
+  if (!is_seeking_guest_) {
+    return;
+  }
+  if (const EthernetGateway* gateway = device_.find_gateway();
+      gateway != nullptr && !has_accepted_guest()) {
+    device_.send_arp_frame(gateway->make_guest_query());
+  }
+  query_timer_.set_timeout(kGuestQueryInterval);
 }
 
 void GuestPort::add_moved_resets(const proto::GuestResets& resets) {

@@ -19,6 +19,8 @@ class GuestPort {
     std::function<void()> end_flows;
     /// get_saved_owner has changed.
     std::function<void()> save_owner;
+    /// has_accepted_guest has changed.
+    std::function<void()> on_guest_change;
     /// See GuestActions.
     std::function<void()> request_confirmation;
     std::function<void(Duration)> schedule_request;
@@ -48,6 +50,15 @@ class GuestPort {
   /// address. That changes with the VM's address.
   void announce_gateway(const MacAddress& mac_address);
 
+  /// While `is_seeking`, a guest that has not been heard gets ARP requests, also after each of its
+  /// frames: a hypervisor announces a migrated guest by RARP, which does not have its address.
+  void set_seeking_guest(bool is_seeking);
+  /// While `mac_address` is engaged, is_ending_flows is true, and keep_reset is for that guest.
+  void set_ending_guest(const std::optional<MacAddress>& mac_address);
+  /// Returns true if the guest of get_identity has been heard on the present device, and is not
+  /// GuestState::Absent.
+  bool has_accepted_guest() const;
+
   /// These three pass to the ResetQueue, which is sent once its guest is heard. `packet` is for the
   /// guest of get_saved_owner.
   void keep_reset(std::span<const std::uint8_t> packet);
@@ -62,7 +73,7 @@ class GuestPort {
   /// Both count only this VM's frames, and exclude the device's own drops.
   std::uint64_t get_expired_count() const { return expired_count_; }
   std::uint64_t get_other_guest_count() const { return other_guest_count_; }
-  bool is_ending_flows() const { return is_ending_flows_; }
+  bool is_ending_flows() const { return is_ending_flows_ || ending_mac_address_; }
   bool has_deferred_packets() const { return !deferred_requests_.empty(); }
   /// Returns why the guest has no NAT although it has a device, or an empty string.
   std::string get_error(std::string_view interface_name) const;
@@ -76,6 +87,7 @@ class GuestPort {
   void apply_state();
   void end_flows();
   void handle_timeout();
+  void query_sought_guest();
   void send_announcement();
   bool is_guest_present();
   void start_resets();
@@ -95,6 +107,11 @@ class GuestPort {
   std::uint64_t other_guest_count_ = 0;
   bool is_reading_ = false;
   bool is_ending_flows_ = false;
+  bool is_seeking_guest_ = false;
+  bool had_accepted_guest_ = false;
+  std::optional<MacAddress> ending_mac_address_;
+  /// Of the last guest that was lost. Its flows may wait for a move.
+  MacAddress lost_mac_address_{};
   /// One batch. The device is not read while there is one.
   PacketCopies deferred_requests_;
   MonotonicTime deferral_deadline_;
@@ -109,6 +126,7 @@ class GuestPort {
   Timer deferral_timer_;
   Timer announcement_timer_;
   Timer station_timer_;
+  Timer query_timer_;
 };
 
 }  // namespace blocknat::attachment

@@ -37,9 +37,6 @@ void HostView::fill_report(proto::AgentReport& report) const {
   report.set_config_digest(config_digest_);
   report.set_lease_digest(lease_digest_);
   *report.mutable_node_version() = make_node_version();
-  // The agent does not move flows, so the leader starts no move that has this host.
-  report.mutable_node_version()->set_features(report.node_version().features() &
-                                              ~to_mask(Feature::Migration));
 }
 
 proto::AgentUpdate HostView::export_update() const {

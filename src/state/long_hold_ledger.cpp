@@ -71,6 +71,16 @@ std::optional<LongHold> decode_long_hold(const proto::LongHold& message) {
                   .end_time = static_cast<std::int64_t>(message.remaining_ms()) * 1ms};
 }
 
+std::vector<LongHold> decode_valid_holds(const LongHoldMessages& messages) {
+  std::vector<LongHold> holds;
+  for (const proto::LongHold& message : messages) {
+    if (const std::optional<LongHold> hold = decode_long_hold(message)) {
+      holds.push_back(*hold);
+    }
+  }
+  return holds;
+}
+
 Status LongHoldLedger::import_snapshot(const proto::Snapshot& snapshot) {
   const proto::LongHoldSnapshot& input = snapshot.long_holds();
   BLOCKNAT_ASSIGN_OR_RETURN(holds, decode_long_holds(input.holds(), input.clock_ms()));

@@ -18,6 +18,7 @@ using LongHoldMessages = google::protobuf::RepeatedPtrField<proto::LongHold>;
 void append_long_hold(const LongHold& hold, Duration start_time, LongHoldMessages& messages);
 /// Returns nothing if `message` is invalid. The end time is the message's remaining duration.
 std::optional<LongHold> decode_long_hold(const proto::LongHold& message);
+std::vector<LongHold> decode_valid_holds(const LongHoldMessages& messages);
 
 /// The committed long holds (S10). They belong to public ports, so no change of a block's lease,
 /// size or gateway affects them, nor the removal of its address.

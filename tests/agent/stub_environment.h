@@ -23,6 +23,11 @@ class StubEnvironment : public AgentEnvironment {
     return std::nullopt;
   }
   void prepare_detach(VmId /*vm_id*/) override {}
+  GuestStatus get_guest_status(VmId /*vm_id*/) const override { return {}; }
+  void set_seeking_guest(VmId /*vm_id*/, bool /*is_seeking*/) override {}
+  void set_ending_guest(VmId /*vm_id*/, std::optional<std::uint64_t> /*address*/) override {}
+  void send_to_peer(HostIndex /*host_index*/, const proto::Host& /*peer*/,
+                    const proto::MigrationMessage& /*message*/) override {}
   void exchange_resets(const proto::DiagnosticsRequest& /*request*/,
                        proto::DiagnosticsResponse& /*response*/) override {}
   void add_queue_drops(std::span<proto::VmUsage> /*usages*/,

@@ -12,6 +12,7 @@ from repository import REPOSITORY_DIRECTORY
 BUILD_DIRECTORY = REPOSITORY_DIRECTORY / "build"
 PROGRAM = BUILD_DIRECTORY / "bin/deterministic-simulation"
 SEED_COUNT = 1000
+MIGRATION_SEED_COUNT = 200
 JOB_COUNT = min(8, os.cpu_count())
 
 # The check at a grant would end each seed before any tuple is reused.
@@ -74,10 +75,27 @@ MUTATIONS = {
         ("sim/deterministic/raft_group.cpp", r"request->expected_head != log_\.get_head\(\)",
          "request->expected_head.sequence > log_.entries.size()")]),
 }
+# Likewise, with --migrations.
+MIGRATION_MUTATIONS = {
+    "guest_check": ("misdelivered", [
+        ("src/agent/migration/migrator_guests.cpp", r"if \(!is_same_guest\)", "if (!guest.is_present)")]),
+    "seal": ("unsealed_transfer", [
+        ("src/agent/migration/migrator_guests.cpp", r"return nat::VmMode::Sealed;", "return nat::VmMode::Normal;")]),
+    "reset_from_source": ("broken_flow", [
+        ("src/agent/nat/vm.cpp", r"mode_ (==|!=) VmMode::Sealed", r"0 \1 1")]),
+    "final_pass": ("broken_flow", [
+        ("src/agent/migration/table_exporter.cpp", r"digest != digests_\[slot\]", "digests_[slot] == 0")]),
+    "sealed_block": ("misdelivered|early_reuse|early_grant", [
+        ("src/agent/migration/migrator.cpp", r"lease\.set_needs_revocation\(.*\);", "")]),
+}
 # Another safeguard masks each of these in the simulation. Name: (GoogleTest program, test, edit as above).
 MASKED_MUTATIONS = {
     "released_lease": ("agent_test", "RestartTest.SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased",
                        ("src/agent/control/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")),
+    "moved_hold": ("agent_test", "MigrationTest.SilenceOnTheSourceDoesNotCountTowardAHold",
+                   ("src/agent/nat/lease_table.cpp", r"lease->port_loss \+= kUnknownLoss;", "")),
+    "borrowed_hold": ("agent_test", "MigrationTest.SilenceOnAnAliasEndsNoHold",
+                      ("src/agent/nat/sweep.cpp", r"!range->lease->is_borrowed\(\) &&", "")),
     "egress_permit_revision": ("border_test", "EgressPermitTest.RequiresTheRevisionOfTheHostsLastRevocation",
                                MUTATIONS["egress_permit_revision"][1][0]),
 }
@@ -128,6 +146,16 @@ def test_seeds_keep_the_invariants_with_the_minimum_stream_reuse_delay():
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+def test_seeds_keep_the_invariants_and_the_flows_through_migrations():
+    result = run_seeds(PROGRAM, "--count", MIGRATION_SEED_COUNT, "--jobs", JOB_COUNT, "--migrations")
+
+    assert result.returncode == 0, result.stdout + result.stderr
+    for event in ["cancelled migrations", "connections that must survive a migration", "transferred blocks",
+                  "migrations without a controller", "other guests during a migration", "resumed migrations",
+                  "returns to a sealed source", "second moves"]:
+        assert f"{event}: " in result.stdout
+
+
 def test_seeds_replay_exactly():
     def get_fingerprint(*arguments):
         return re.search(r"fingerprint: (\w+)", run_seeds(PROGRAM, "--count", 20, *arguments).stdout)[1]
@@ -135,12 +163,14 @@ def test_seeds_replay_exactly():
     assert get_fingerprint("--jobs", 4) == get_fingerprint("--jobs", 1, "--trace") != get_fingerprint("--seed", 2)
 
 
-@pytest.mark.parametrize("safeguard", MUTATIONS)
+@pytest.mark.parametrize("safeguard", MUTATIONS | MIGRATION_MUTATIONS)
 def test_removal_of_a_safeguard_is_detected(safeguard, tmp_path):
-    invariants, edits = MUTATIONS[safeguard]
+    invariants, edits = (MUTATIONS | MIGRATION_MUTATIONS)[safeguard]
     command = [build_mutant(edits, tmp_path), f"--count={SEED_COUNT}", f"--jobs={JOB_COUNT}"]
     if safeguard in MASKED_BY_LONG_HOLDS:
         command.append("--min-stream-reuse-delay")
+    if safeguard in MIGRATION_MUTATIONS:
+        command.append("--migrations")
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as mutant:
         detection = next((line for line in mutant.stdout if re.match(rf"seed \d+: ({invariants}):", line)), None)

@@ -9,16 +9,6 @@ constexpr std::size_t kMaxHoldsPerBatch = 2048;
 /// Bounds a host's log records. A full batch is followed at once.
 constexpr Duration kMinBatchInterval = 250ms;
 
-std::vector<LongHold> decode_valid_holds(const LongHoldMessages& messages) {
-  std::vector<LongHold> holds;
-  for (const proto::LongHold& message : messages) {
-    if (const std::optional<LongHold> hold = decode_long_hold(message)) {
-      holds.push_back(*hold);
-    }
-  }
-  return holds;
-}
-
 void append_long_holds(const LongHoldSet& holds, MonotonicTime start_time,
                        LongHoldMessages& messages) {
   for (const LongHold& hold : holds.list_holds()) {

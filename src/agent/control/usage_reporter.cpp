@@ -99,9 +99,9 @@ std::vector<proto::VmUsage> list_vm_usage(const HostComponents& host, MonotonicT
 bool UsageReporter::record_removed_vms(const HostComponents& host, const proto::HostConfig& config,
                                        MonotonicTime current_time) {
   std::set<VmId> declared_ids;
-  for (const proto::Vm& vm : config.vms()) {
-    declared_ids.emplace(vm.attachment_id());
-    removed_vms_.erase(VmId(vm.attachment_id()));
+  for (const HostVm& host_vm : list_host_vms(config)) {
+    declared_ids.emplace(host_vm.vm->attachment_id());
+    removed_vms_.erase(VmId(host_vm.vm->attachment_id()));
   }
   const std::size_t previous_count = removed_vms_.size();
   for (nat::VmStatus& status : host.translator.list_vms()) {

@@ -63,17 +63,40 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
 
 }  // namespace
 
+std::vector<HostVm> list_host_vms(const proto::HostConfig& config) {
+  std::vector<HostVm> vms;
+  for (const proto::Vm& vm : config.vms()) {
+    vms.push_back({&vm});
+  }
+  for (const proto::HostMove& host_move : config.moves()) {
+    const proto::Move& move = host_move.move();
+    const bool is_source = move.source().host_uid() == config.host().uid();
+    const proto::Vm& vm = is_source ? move.source() : move.destination();
+    if (std::ranges::none_of(vms, [&](const HostVm& other) {
+          return other.vm->attachment_id() == vm.attachment_id();
+        })) {
+      vms.push_back({&vm, !is_source && !move.is_declared() && !move.is_cancelled()});
+    }
+  }
+  return vms;
+}
+
 VmReconciler::VmReconciler(HostIndex host_index, nat::Translator& translator, VmPortTable& ports,
                            AgentEnvironment& environment)
     : host_index_(host_index), translator_(translator), ports_(ports), environment_(environment) {}
 
 void VmReconciler::apply_config(const proto::HostConfig& config, MonotonicTime current_time) {
-  remove_undeclared_vms(config, current_time);
+  const std::vector<HostVm> vms = list_host_vms(config);
+  remove_undeclared_vms(vms, current_time);
+  for (const VmId vm_id : list_closing_ports(config)) {
+    close_port(attachments_.at(vm_id));
+  }
   apply_gateways(config, current_time);
-  for (const proto::Vm& vm : config.vms()) {
+  for (const HostVm& host_vm : vms) {
+    const proto::Vm& vm = *host_vm.vm;
     const auto entry = attachments_.find(VmId(vm.attachment_id()));
-    if (entry == attachments_.end()) {
-      attach_vm(vm, current_time);
+    if (entry == attachments_.end() || entry->second.has_port != host_vm.has_port) {
+      attach_vm(vm, host_vm.has_port, current_time);
     } else if (Attachment& attachment = entry->second;
                attachment.error.empty() &&
                attachment.vm.SerializeAsString() != vm.SerializeAsString()) {
@@ -88,7 +111,7 @@ void VmReconciler::apply_config(const proto::HostConfig& config, MonotonicTime c
 void VmReconciler::retry_attachments(MonotonicTime current_time) {
   for (const auto& [vm_id, attachment] : attachments_) {
     if (!attachment.error.empty()) {
-      attach_vm(proto::Vm(attachment.vm), current_time);
+      attach_vm(proto::Vm(attachment.vm), attachment.has_port, current_time);
     }
   }
 }
@@ -101,6 +124,41 @@ void VmReconciler::reset_vm(VmId vm_id, MonotonicTime current_time) {
     const Status status = add_to_translator(entry->second, current_time);
     entry->second.error = status ? "" : status.error().message;
   }
+}
+
+void VmReconciler::reset_vm_of_guest(VmId vm_id, std::uint64_t guest_address,
+                                     MonotonicTime current_time) {
+  environment_.set_ending_guest(vm_id, guest_address);
+  reset_vm(vm_id, current_time);
+  environment_.set_ending_guest(vm_id, std::nullopt);
+}
+
+GuestStatus VmReconciler::get_guest_status(VmId vm_id) const {
+  if (!has_port(vm_id)) {
+    return {};
+  }
+  return is_device_port(attachments_.at(vm_id).port)
+             ? environment_.get_guest_status(vm_id)
+             : GuestStatus{GuestStatus::kStandInAddress, /*is_present=*/true};
+}
+
+bool VmReconciler::has_port(VmId vm_id) const {
+  const Attachment* attachment = find_attachment(vm_id);
+  return attachment != nullptr && attachment->has_port && attachment->error.empty();
+}
+
+std::vector<VmId> VmReconciler::list_closing_ports(const proto::HostConfig& config) const {
+  std::vector<VmId> vm_ids;
+  for (const HostVm& host_vm : list_host_vms(config)) {
+    if (const VmId vm_id(host_vm.vm->attachment_id()); !host_vm.has_port && has_port(vm_id)) {
+      vm_ids.push_back(vm_id);
+    }
+  }
+  return vm_ids;
+}
+
+void VmReconciler::close_port(Attachment& attachment) {
+  ports_.close_port(std::exchange(attachment.port, kNoPort), {host_index_, attachment.vm_index});
 }
 
 const VmReconciler::Attachment* VmReconciler::find_attachment(VmId vm_id) const {
@@ -116,13 +174,14 @@ const proto::Vm* VmReconciler::find_declaration(VmId vm_id) const {
   return entry == removed_vms_.end() ? nullptr : &entry->second;
 }
 
-void VmReconciler::remove_undeclared_vms(const proto::HostConfig& config,
+void VmReconciler::remove_undeclared_vms(const std::vector<HostVm>& vms,
                                          MonotonicTime current_time) {
   if (!translator_.is_ending_flows()) {
     removed_vms_.clear();
   }
   std::set<VmId> declared_ids;
-  for (const proto::Vm& vm : config.vms()) {
+  for (const HostVm& host_vm : vms) {
+    const proto::Vm& vm = *host_vm.vm;
     const Attachment* attachment = find_attachment(VmId(vm.attachment_id()));
     if (attachment != nullptr && get_identity(attachment->vm) == get_identity(vm) &&
         (attachment->vm.guest_id().empty() || attachment->vm.guest_id() == vm.guest_id())) {
@@ -130,7 +189,7 @@ void VmReconciler::remove_undeclared_vms(const proto::HostConfig& config,
     }
   }
   for (auto entry = attachments_.begin(); entry != attachments_.end();) {
-    const auto& [vm_id, attachment] = *entry;
+    auto& [vm_id, attachment] = *entry;
     if (declared_ids.contains(vm_id)) {
       ++entry;
       continue;
@@ -140,7 +199,7 @@ void VmReconciler::remove_undeclared_vms(const proto::HostConfig& config,
     translator_.remove_vm(vm_id, current_time);
     removed_vms_[vm_id] = attachment.vm;
     if (attachment.error.empty()) {
-      ports_.close_port(attachment.port, {host_index_, attachment.vm_index});
+      close_port(attachment);
     }
     entry = attachments_.erase(entry);
   }
@@ -176,10 +235,11 @@ bool VmReconciler::accept_gateway(const nat::GatewayConfig& config) {
          block_sizes_.try_emplace(config.id, config.block_size).first->second == config.block_size;
 }
 
-void VmReconciler::attach_vm(const proto::Vm& vm, MonotonicTime current_time) {
+void VmReconciler::attach_vm(const proto::Vm& vm, bool has_port, MonotonicTime current_time) {
   Attachment& attachment = attachments_[VmId(vm.attachment_id())];
   attachment.vm = vm;
-  const Status status = ports_.open_port(vm).and_then([&](PortHandle port) {
+  attachment.has_port = has_port;
+  const Status status = (has_port ? ports_.open_port(vm) : kNoPort).and_then([&](PortHandle port) {
     attachment.port = port;
     return add_to_translator(attachment, current_time);
   });
@@ -192,11 +252,13 @@ void VmReconciler::attach_vm(const proto::Vm& vm, MonotonicTime current_time) {
 Status VmReconciler::add_to_translator(Attachment& attachment, MonotonicTime current_time) {
   const Result<nat::VmIndex> vm_index = translator_.add_vm(to_vm_config(attachment), current_time);
   if (!vm_index) {
-    ports_.close_port(attachment.port, {host_index_, attachment.vm_index});
+    close_port(attachment);
     return tl::make_unexpected(vm_index.error());
   }
   attachment.vm_index = *vm_index;
-  ports_.set_owner(attachment.port, {host_index_, *vm_index});
+  if (attachment.has_port) {
+    ports_.set_owner(attachment.port, {host_index_, *vm_index});
+  }
   return {};
 }
 

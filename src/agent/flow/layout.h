@@ -258,6 +258,7 @@ struct alignas(64) VmState {
   uint32_t address;
   /// Changes when the guest is removed or replaced, which ends all of its flows at once.
   uint8_t guest_epoch;
+  /// While false, kernel programs leave the VM's packets to the agent.
   bool is_attached;
   bool is_suspended;
   bool has_flow_log;

@@ -12,6 +12,7 @@
 #include "protocol/control.pb.h"
 #include "protocol/diagnostics.pb.h"
 #include "protocol/handover.pb.h"
+#include "protocol/migration.pb.h"
 #include "protocol/tunnel.h"
 
 namespace blocknat::agent {
@@ -29,6 +30,18 @@ struct FirstPacket {
 
 using FirstPacketVisitor = std::function<void(const FirstPacket&)>;
 
+/// The guest on a VM's port.
+struct GuestStatus {
+  /// Every stand-in VM has this `address`, which is no MAC address.
+  static constexpr std::uint64_t kStandInAddress = std::uint64_t{1} << 48;
+
+  /// The MAC address of the guest that owns the VM's flows, or 0 if none has been heard.
+  std::uint64_t address = 0;
+  /// A guest has been heard and accepted on the present device. Except during
+  /// AgentCore::handle_device_loss, it has `address`.
+  bool is_present = false;
+};
+
 /// The hosts' sessions to the controllers, and the requests that arrive on them.
 class ControlChannel {
  public:
@@ -38,6 +51,9 @@ class ControlChannel {
   virtual void send_report(HostIndex host_index, const proto::AgentReport& report) = 0;
   /// Closes the host's control session and opens one to another controller.
   virtual void switch_controller(HostIndex host_index, std::string_view reason) = 0;
+  /// Sends `message` to the agent of `peer` on a session that authenticates both. It may be lost.
+  virtual void send_to_peer(HostIndex host_index, const proto::Host& peer,
+                            const proto::MigrationMessage& message) = 0;
   /// See DiagnosticsRequest.reload_id. Returns the status after the request.
   virtual proto::ReloadStatus request_reload(std::uint64_t reload_id) = 0;
 };
@@ -67,6 +83,13 @@ class DeviceBackend {
   virtual void update_device(const proto::Vm& vm) = 0;
   /// The packets that the VM gets from now until detach_device end its connections.
   virtual void prepare_detach(VmId vm_id) = 0;
+  /// The caller reports each change of `is_present` to AgentCore::handle_guest_change.
+  virtual GuestStatus get_guest_status(VmId vm_id) const = 0;
+  /// While `is_seeking`, a guest that has not been heard is asked for its address.
+  virtual void set_seeking_guest(VmId vm_id, bool is_seeking) = 0;
+  /// While `address` is engaged, the packets that the VM gets end the connections of the guest with
+  /// that GuestStatus::address, and must reach no other.
+  virtual void set_ending_guest(VmId vm_id, std::optional<std::uint64_t> address) = 0;
   /// Answers the fields of `request` that concern GuestResets.
   virtual void exchange_resets(const proto::DiagnosticsRequest& request,
                                proto::DiagnosticsResponse& response) = 0;

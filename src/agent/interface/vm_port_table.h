@@ -16,6 +16,9 @@ namespace blocknat::agent {
 using PortHandle = std::uint64_t;
 inline constexpr PortHandle kDevicePortFlag = PortHandle{1} << 63U;
 
+/// The port of a VM that only a move keeps on its host. No device has its invalid VmId.
+inline constexpr PortHandle kNoPort = kDevicePortFlag;
+
 constexpr PortHandle get_device_port(VmId vm_id) {
   return kDevicePortFlag | vm_id.get_value();
 }

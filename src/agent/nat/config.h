@@ -93,6 +93,24 @@ struct VmConfig {
   Ipv4Address next_hop;
 };
 
+/// How a move (S13) restricts a VM.
+enum class VmMode : std::uint8_t {
+  Normal,
+  /// Kernel programs leave its packets to the agent.
+  UserSpace,
+  /// Nothing translates its packets or maintains its table.
+  Frozen,
+  /// Frozen for good. Its flows continue on another host, so its guest gets no reset for them.
+  Sealed,
+};
+
+/// Marks the ID under which a VM uses the block of another host until the log transfers it (S13).
+inline constexpr std::uint64_t kLeaseAliasFlag = std::uint64_t{1} << 63;
+
+constexpr bool is_lease_alias(LeaseId lease_id) {
+  return (lease_id.get_value() & kLeaseAliasFlag) != 0;
+}
+
 enum class LeaseState : std::uint8_t {
   Active,
   /// The block gets no new flows, and is released as soon as it is idle.

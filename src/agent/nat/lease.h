@@ -35,6 +35,10 @@ struct Lease {
   }
   bool is_active() const { return config.state == LeaseState::Active; }
   bool is_in_probation() const { return probation_end_time.has_value(); }
+  /// No probe crosses the relay of an alias, so silence on it ends no hold and no probation.
+  bool is_borrowed() const {
+    return is_lease_alias(config.id) && config.state != LeaseState::Withdrawn;
+  }
   void restart_probation(const OutageClock& clock) {
     probation_end_time = clock.get_reachable_deadline(config.address, probation);
   }
@@ -64,6 +68,10 @@ struct Lease {
   bool has_new_owner = false;
   /// The probation continues that of an earlier agent, which knew that a border has the lease.
   bool has_resumed_probation = false;
+  /// A stray that did not fit the table has restarted the probation.
+  bool has_unrecorded_stray = false;
+  /// The destination of a move may have had flows on the block (S13).
+  bool was_sealed = false;
 };
 
 }  // namespace blocknat::nat

@@ -60,7 +60,7 @@ void LeaseTable::add_lease(const LeaseConfig& config, const GatewayConfig& gatew
     for (Lease* const other :
          list_overlapping_leases({config.address, config.first_port}, config.port_count)) {
       withdraw_lease(other->config.id);
-      may_lack_holds &= other->is_in_probation();
+      may_lack_holds &= other->is_in_probation() || other->was_sealed;
     }
   }
   Lease& lease = *(leases_[config.id] = std::make_unique<Lease>());
@@ -177,6 +177,7 @@ void LeaseTable::record_unsolicited_packet(LeaseId lease_id, const flow::Key& ke
       lease.has_unowned_stray = true;
     } else if (!owner->add_foreign_tuple(lease.config.id, key)) {
       lease.restart_probation(host_.outages);
+      lease.has_unrecorded_stray = true;
     }
   }
 }
@@ -194,7 +195,7 @@ void LeaseTable::extend_hold(LeaseId lease_id, Duration duration) {
 void LeaseTable::end_probations(const Vm& vm) {
   const OutageClock& clock = host_.outages;
   for (const auto& [lease_id, range] : vm.get_ports().get_ranges()) {
-    if (!range.lease->is_in_probation()) {
+    if (!range.lease->is_in_probation() || range.lease->is_borrowed()) {
       continue;
     }
     Lease& lease = get_lease(LeaseId(lease_id));
@@ -246,10 +247,42 @@ void LeaseTable::resume_probation(LeaseId lease_id, ProbationProgress progress) 
   }
 }
 
+void LeaseTable::mark_sealed(LeaseId lease_id) {
+  if (Lease* const lease = find_mutable_lease(lease_id)) {
+    lease->was_sealed = true;
+  }
+}
+
+void LeaseTable::continue_probation(LeaseId lease_id, Duration probation,
+                                    std::optional<Duration> remaining_duration) {
+  Lease* const lease = find_mutable_lease(lease_id);
+  if (lease == nullptr) {
+    return;
+  }
+  lease->probation = std::max(lease->probation, probation);
+  lease->probation_end_time.reset();
+  if (remaining_duration) {
+    lease->probation_end_time =
+        host_.outages.get_reachable_deadline(lease->config.address, *remaining_duration);
+  }
+  for (const Lease::Owner& owner : lease->owners) {
+    owner.vm->handle_lease_change();
+  }
+}
+
+void LeaseTable::discount_earlier_silence(LeaseId lease_id) {
+  // Longer than every idle timeout and hold. A sweep credits a record with at most its own age.
+  constexpr Duration kUnknownLoss = 50h;
+  if (Lease* const lease = find_mutable_lease(lease_id)) {
+    lease->port_loss += kUnknownLoss;
+    lease->port_loss_time = host_.current_time;
+  }
+}
+
 bool LeaseTable::release_if_idle(LeaseId lease_id) {
   const Lease& lease = get_lease(lease_id);
   const Ipv4Address address = lease.config.address;
-  if (host_.outages.get_reachable_time(address) < lease.hold_end_time ||
+  if (lease.is_borrowed() || host_.outages.get_reachable_time(address) < lease.hold_end_time ||
       !std::ranges::all_of(
           lease.owners, [&](const Lease::Owner& owner) { return owner.vm->can_release(lease); })) {
     return false;

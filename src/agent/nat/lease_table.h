@@ -54,6 +54,16 @@ class LeaseTable {
                                                            bool expects_probes) const;
   void resume_probation(LeaseId lease_id, ProbationProgress progress);
 
+  /// These three are for moves (S13), and ignore an unknown lease.
+  void mark_sealed(LeaseId lease_id);
+  /// Gives a transferred lease the probation that it had on its source: `remaining_duration` of
+  /// `probation`, or none.
+  void continue_probation(LeaseId lease_id, Duration probation,
+                          std::optional<Duration> remaining_duration);
+  /// Counts all time until now as loss for the holds of the lease, because the source's losses and
+  /// those of the relay are unknown (S10).
+  void discount_earlier_silence(LeaseId lease_id);
+
   /// Releases the lease if no owner needs it, and returns whether it did.
   bool release_if_idle(LeaseId lease_id);
   /// Releases the leases without owners whose holds have ended.
@@ -62,6 +72,9 @@ class LeaseTable {
 
   std::vector<LeaseConfig> list_leases() const;
   std::vector<Ipv4Address> list_addresses() const { return {addresses_.begin(), addresses_.end()}; }
+  bool has_borrowed_lease(Ipv4Address address) const {
+    return std::ranges::any_of(list_overlapping_leases({address, 0}, 1 << 16), &Lease::is_borrowed);
+  }
   bool has_overlapping_lease(Endpoint first_endpoint, std::uint32_t port_count) const {
     return !list_overlapping_leases(first_endpoint, port_count).empty();
   }

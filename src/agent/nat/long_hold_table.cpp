@@ -78,9 +78,23 @@ void LongHoldTable::renew_hold(const flow::Key& key, Duration delay, MonotonicTi
 void LongHoldTable::import_holds(std::span<const LongHold> holds, MonotonicTime start_time) {
   for (LongHold hold : holds) {
     hold.end_time += start_time.time_since_epoch();
+    if (const auto successor = successors_.find(hold.owner); successor != successors_.end()) {
+      hold.owner = successor->second;
+    }
     add_hold(hold);
     has_unsaved_import_ = true;
     ++version_;
+  }
+}
+
+void LongHoldTable::set_successor(std::uint64_t previous_owner, std::uint64_t owner) {
+  // Without its entry, a guest only avoids the tuples of its own streams.
+  constexpr std::size_t kMaxSuccessorCount = 4096;
+  if (successors_.size() == kMaxSuccessorCount) {
+    successors_.clear();
+  }
+  if (previous_owner != 0) {
+    successors_[previous_owner] = owner;
   }
 }
 

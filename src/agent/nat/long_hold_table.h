@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -39,6 +40,8 @@ class LongHoldTable {
   void renew_hold(const flow::Key& key, Duration delay, MonotonicTime current_time);
   /// Adds holds that the log has, whose end times count from `start_time`.
   void import_holds(std::span<const LongHold> holds, MonotonicTime start_time);
+  /// The guest that was `previous_owner` on another host is `owner` in later imports (S13).
+  void set_successor(std::uint64_t previous_owner, std::uint64_t owner);
   /// Adds a hold to those that the log must get.
   void request_report(const LongHold& hold) { unreported_holds_.add_hold(hold); }
 
@@ -79,6 +82,7 @@ class LongHoldTable {
   LongHoldSet new_holds_;
   LongHoldSet unreported_holds_;
   LongHoldSet batch_;
+  std::map<std::uint64_t, std::uint64_t> successors_;
   bool has_unsaved_import_ = false;
   MonotonicTime next_save_time_;
   MonotonicTime next_cleanup_time_;

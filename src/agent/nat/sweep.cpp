@@ -398,7 +398,7 @@ bool Sweep::has_expired(const flow::Flow& flow, flow::Control control, const Own
     const Duration silence = (age_ms - range->sweep_totals.unconfirmed_ms) * 1ms;
     const Duration timeout =
         tables_.get_state().timeouts.get_idle_timeout_ms(flow.protocol, control.state) * 1ms;
-    return silence > std::max<Duration>(hold_ms * 1ms, probation) &&
+    return !range->lease->is_borrowed() && silence > std::max<Duration>(hold_ms * 1ms, probation) &&
            (timeout + silence > host_.options.min_hold_duration ||
             host_.long_holds.is_tuple_held(flow.get_key(flow::Direction::Inbound), kAnyOtherGuest));
   }

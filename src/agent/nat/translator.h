@@ -99,6 +99,13 @@ class Translator {
   void set_long_holds_enabled(bool is_enabled) { host_.are_long_holds_enabled = is_enabled; }
   LongHoldTable& get_long_holds() { return host_.long_holds; }
   const LongHoldTable& get_long_holds() const { return host_.long_holds; }
+  /// These six are for moves (S13).
+  Vm* find_vm(VmId vm_id) const { return vms_.find_vm(vm_id); }
+  Vm* find_vm(VmIndex vm_index) const { return vms_.find_vm(vm_index); }
+  const Lease* find_lease(LeaseId lease_id) const { return leases_.find_lease(lease_id); }
+  LeaseTable& get_leases() { return leases_; }
+  const TranslatorOptions& get_options() const { return host_.options; }
+  void advance_time(MonotonicTime current_time) { host_.advance_time(current_time); }
   /// Returns the latest time that a call has passed.
   MonotonicTime get_current_time() const { return host_.current_time; }
   /// Returns true until the flows of withdrawn leases have all ended.

@@ -172,7 +172,7 @@ void translate_datagram(HostServices& host, LeaseTable& leases, Packet& packet,
     return;
   }
   for (const Lease::Owner& owner : lease->owners) {
-    if (owner.has_port(endpoint.port) &&
+    if (owner.has_port(endpoint.port) && !owner.vm->is_frozen() &&
         (is_error ? owner.vm->translate_inbound_error(packet, parsed, quoted)
                   : owner.vm->translate_inbound(packet, parsed))) {
       return;
@@ -213,7 +213,8 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
         return packet.translator->vms_.find_vm(packet.vm_index);
       },
       [&](Packet& packet, const Lookup& lookup) {
-        if (lookup.vm == nullptr || !lookup.vm->has_guest()) [[unlikely]] {
+        if (lookup.vm == nullptr || !lookup.vm->has_guest() || lookup.vm->is_frozen())
+            [[unlikely]] {
           packet.translator->host_.counters.drops[DropReason::UnknownVm] += lookup.is_parsed();
         } else if (lookup.is_parsed()) {
           const bool has_opened = lookup.hint != nullptr && new_flow_count < max_new_flow_count &&

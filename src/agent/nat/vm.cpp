@@ -65,7 +65,7 @@ Vm::Vm(HostServices& host, LeaseTable& leases, VmIndex index, flow::VmState& sta
 
 void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
   flow::VmState& state = get_state();
-  if (state.is_attached && state.address != config.address.get_value()) {
+  if (is_attached_ && state.address != config.address.get_value()) {
     detach_guest();
   }
   if (config.additional_prefixes != config_.additional_prefixes ||
@@ -90,7 +90,8 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
   set_gateway(gateway);
   flow::store_shared(state.vm_id, config.id.get_value());
   publish_hold_filters();
-  flow::store_shared(state.is_attached, true);
+  is_attached_ = true;
+  publish_attachment();
   if (tables_.get_total_bucket_count() == 0) {
     resize_table();
   }
@@ -98,13 +99,15 @@ void Vm::attach_guest(const VmConfig& config, const GatewayConfig& gateway) {
 
 void Vm::detach_guest() {
   flow::VmState& state = get_state();
-  if (!state.is_attached) {
+  if (!is_attached_) {
     return;
   }
   const Sweep::Settings settings = get_sweep_settings();
   // The guest's long holds apply to its successor.
   state.guest_generation += config_.has_declared_guest ? 0 : 1;
-  flow::store_shared(state.is_attached, false);
+  is_attached_ = false;
+  mode_ = is_frozen() ? VmMode::Normal : mode_;
+  publish_attachment();
   verified_flows_.end_all_flows(FlowEvent::VmRemoved);
   // A guest with the last free epoch has no flow, so its successor can have the same one.
   const bool has_flows = has_free_epoch();
@@ -138,7 +141,7 @@ void Vm::reset_remaining_connections() {
     const std::size_t first_index = std::min(skipped_count, buckets.size());
     skipped_count -= first_index;
     for (const flow::Bucket& bucket : buckets.subspan(first_index)) {
-      if (!has_guest_ || reset_count >= kMaxRemainingResetCount) {
+      if (!has_guest_ || mode_ == VmMode::Sealed || reset_count >= kMaxRemainingResetCount) {
         return;
       }
       visit_used_records(bucket, [&](std::uint32_t index) {
@@ -152,6 +155,31 @@ void Vm::reset_remaining_connections() {
       });
     }
   }
+}
+
+void Vm::set_mode(VmMode mode) {
+  if (mode == mode_) {
+    return;
+  }
+  const bool was_frozen = is_frozen();
+  if (!was_frozen && mode >= VmMode::Frozen) {
+    flush_pending_packets();
+    verified_flows_.end_all_flows(FlowEvent::VmRemoved);
+    demand_ = {};
+  }
+  mode_ = mode;
+  if (has_guest_ || mode != VmMode::Normal) {
+    publish_attachment();
+  }
+  if (was_frozen && !is_frozen()) {
+    ports_.invalidate_selection();
+    request_evaluation();
+    request_sweep();
+  }
+}
+
+void Vm::publish_attachment() {
+  flow::store_shared(get_state().is_attached, is_attached_ && mode_ == VmMode::Normal);
 }
 
 bool Vm::has_free_epoch() const {
@@ -212,7 +240,7 @@ void Vm::update_eviction_flag() {
 }
 
 bool Vm::is_finished() const {
-  return !get_state().is_attached && !sweep_.is_running() &&
+  return !is_attached_ && !sweep_.is_running() &&
          std::ranges::all_of(ports_.get_ranges(),
                              [](const auto& entry) { return entry.second.is_idle; }) &&
          sweep_result_.tuple_count + sweep_result_.busy_count == 0;
@@ -273,7 +301,9 @@ bool Vm::add_foreign_tuple(LeaseId lease_id, const flow::Key& key) {
 
 Sweep::Settings Vm::get_sweep_settings() const {
   return {.port_handle = config_.port_handle,
-          .guest_epoch = has_guest_ ? std::optional(get_state().guest_epoch) : std::nullopt,
+          .guest_epoch = has_guest_ && mode_ != VmMode::Sealed
+                             ? std::optional(get_state().guest_epoch)
+                             : std::nullopt,
           .is_prompt = pool_status_.is_under_pressure || pool_status_.block_limit != kNoBlockLimit};
 }
 

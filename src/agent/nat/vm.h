@@ -39,6 +39,8 @@ class alignas(64) Vm final : public flow::FlowListener {
   void set_gateway(const GatewayConfig& gateway);
   void set_pool_status(const PoolStatus& status);
   void update_limits(const LimitUpdater& update);
+  /// detach_guest ends a frozen mode.
+  void set_mode(VmMode mode);
   /// Returns true if the VM has no guest and no record.
   bool is_finished() const;
   void destroy_tables();
@@ -60,9 +62,13 @@ class alignas(64) Vm final : public flow::FlowListener {
   void update_flow_limit();
   /// Does a bounded slice of the work that is due. Returns its cost, as a number of swept buckets.
   std::uint32_t handle_timeout();
-  MonotonicTime get_next_deadline() const { return scheduler_.get_next_deadline(); }
+  MonotonicTime get_next_deadline() const {
+    return is_frozen() ? kNoDeadline : scheduler_.get_next_deadline();
+  }
   /// Returns true until a sweep has applied the last change of the declaration or the leases.
-  bool awaits_requested_sweep() const { return scheduler_.awaits_requested_sweep(); }
+  bool awaits_requested_sweep() const {
+    return !is_frozen() && scheduler_.awaits_requested_sweep();
+  }
   const VmDemand& get_demand() const { return demand_; }
 
   // Long holds (vm_long_holds.cpp).
@@ -127,6 +133,10 @@ class alignas(64) Vm final : public flow::FlowListener {
   /// Returns true if an earlier agent created its table.
   bool is_inherited() const { return is_inherited_; }
   const FlowTables& get_tables() const { return tables_; }
+  /// For a frozen VM.
+  FlowTables& get_tables() { return tables_; }
+  VmMode get_mode() const { return mode_; }
+  bool is_frozen() const { return mode_ >= VmMode::Frozen; }
   const PortPool& get_ports() const { return ports_; }
   VmStatus get_status() const;
   /// Adds the counters that the kernel shares.
@@ -143,6 +153,7 @@ class alignas(64) Vm final : public flow::FlowListener {
   struct OutboundFlows;
 
   flow::VmState& get_state() const { return tables_.get_state(); }
+  void publish_attachment();
   void request_sweep();
   /// Returns true if the next guest can get an epoch that no flow has. Otherwise no flow opens.
   bool has_free_epoch() const;
@@ -206,6 +217,9 @@ class alignas(64) Vm final : public flow::FlowListener {
   VmIndex index_;
   bool is_inherited_;
   bool has_guest_ = false;
+  /// An inherited table may have the flows of a guest until detach_guest.
+  bool is_attached_ = is_inherited_;
+  VmMode mode_ = VmMode::Normal;
   FlowTables tables_;
   HostServices& host_;
   VmConfig config_;

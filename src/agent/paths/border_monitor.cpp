@@ -340,6 +340,12 @@ tunnel::LogPosition BorderMonitor::get_forwarding_revision() const {
   return revision;
 }
 
+bool BorderMonitor::has_forwarding_border_before(tunnel::LogPosition revision) const {
+  return std::ranges::any_of(borders_, [&](const Border& border) {
+    return border.health < BorderHealth::Silent && border.last_reply.revision < revision;
+  });
+}
+
 tunnel::LogPosition BorderMonitor::get_routed_revision() const {
   tunnel::LogPosition revision = get_forwarding_revision();
   for (const Border& border : borders_) {

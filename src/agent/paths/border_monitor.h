@@ -94,6 +94,7 @@ class BorderMonitor {
   tunnel::LogPosition get_forwarding_revision() const;
   /// Returns that revision, or the oldest of a border that is behind and gets replies.
   tunnel::LogPosition get_routed_revision() const;
+  bool has_forwarding_border_before(tunnel::LogPosition revision) const;
   /// Notes that the router has passed an address probe to the border at `source`.
   void record_router_use(Ipv4Address source);
   /// Returns when a border that forwards last answered, or nothing if none has yet.

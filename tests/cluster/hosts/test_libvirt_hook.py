@@ -23,6 +23,8 @@ case "$1" in
   list) ls domains ;;
   domstate) cat "domains/$4/state" ;;
   dumpxml) cat "domains/$3/xml" ;;
+  domjobinfo) cat job 2>/dev/null || : ;;
+  event) touch events; exec tail --pid=$PPID -n0 -s0.05 -f events ;;
 esac
 """
 
@@ -197,6 +199,45 @@ def test_declaration_follows_guest_through_migration_and_shutdown(start_hypervis
     destination.destroy_guest(guest)
     destination.run_hook(guest, "release")
     wait_until(lambda: get_hosts(cluster) == {})
+
+
+@pytest.mark.parametrize("is_completed", [True, False], ids=["completed", "aborted"])
+def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create_guest, is_completed):
+    def get_status():
+        return cluster.get_json("get", "vms", "web")["status"]
+
+    def is_allowed_after_event():
+        with open(source.directory / "events", "a") as events:
+            events.write("event 'migration-iteration' for domain 'web': iteration: '1'\n")
+        return get_status()["allows_migration"]
+
+    cluster, source, destination = start_hypervisors()
+    guest = create_guest("web", "shop")
+    source.start_guest(guest, "vnet0")
+    flow = guest.assert_uses_own_gateway(cluster)
+    source_nics = dict(guest.nics)
+
+    (source.directory / "job").write_text("Operation: Outgoing migration")
+    wait_until(is_allowed_after_event)
+    # The guest does not run on the destination yet, so its NIC there is down.
+    run_ip_commands(cluster, "host-1", f"link add vnet7 up type veth peer name vnet7 address {MAC_ADDRESS} "
+                                       f"netns {guest.namespace.path}")
+    guest.nics[MAC_ADDRESS] = "vnet7"
+    destination.set_state(guest, "paused (migrating)")
+    destination.run_hook(guest, "started")
+    wait_until(lambda: [move["phase"] for move in get_status()["moves"]] == ["announced"])
+    if is_completed:
+        source.destroy_guest(guest, source_nics)
+        source.run_hook(guest, "release")
+        guest.configure_nic("vnet7")
+        destination.set_state(guest, "running (migrated)")
+    else:
+        destination.destroy_guest(guest)
+        (source.directory / "job").unlink()
+
+    wait_until(lambda: not (status := get_status())["moves"] and not status["allows_migration"])
+    assert get_hosts(cluster) == {"web": "host-1" if is_completed else "host-0"}
+    wait_until(flow.passes_reply)
 
 
 def test_bridge_floods_no_packet_of_a_migrated_guest_before_its_declaration(start_hypervisors, create_guest):

@@ -27,6 +27,8 @@ def test_migrated_guest_whose_name_is_taken_is_declared_when_the_wait_ends(tmp_p
     monkeypatch.setattr(hook, "discard_notifications", lambda _notifications: False)
     monkeypatch.setattr(hook.Declarations, "try_name", try_name)
     monkeypatch.setattr(hook.Declarations, "find_suspended_vm", lambda _declarations, _guest: None)
+    monkeypatch.setattr(hook.Declarations, "claim_vm", lambda _declarations, _command, _guest: False)
+    monkeypatch.setattr(hook.MigrationEvents, "start_listening", lambda _events: None)
     monkeypatch.setattr(hook.HostReconciler, "reconcile_host", lambda self: self.declarations.create_vm(guest))
 
     hook.watch_host(types.SimpleNamespace(run_directory=tmp_path, host_name="host-0", context_path=""))

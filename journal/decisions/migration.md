@@ -1,0 +1,49 @@
+# Live migration
+
+## Problem
+
+A change of `host` ended a VM's flows, and a region empties hypervisors every day. Commit 967fd65 had a modelled protocol, whose own
+decisions are in that commit's `journal/migration.md`. On this tree it gave 20 of 20 replies to another guest, and lost holds. The protocol was
+ported by hand, and identity and holds were redesigned. [models/migration.md](../../models/migration.md) has the result.
+
+The roofline of an announced gap is one round trip between the hosts plus one pass over the source's table, which reads a cache line per record.
+An unannounced one adds a commit, two TLS handshakes and the opening of the interface.
+
+## The conflicts
+
+| Conflict | Change | Test |
+| --- | --- | --- |
+| Another guest inherits the flows | Only an explicit action or an unchanged `guest_id` starts a move. The last slice names the owner's MAC address, and the VM stays frozen until that guest is accepted. | `test_other_guest_after_host_change.py`, `OtherGuestGetsNeitherTheRepliesNorTheTuplesOfADeclaredMove`, mutation `guest_check` |
+| Hold credit is lost | The transfer counts all earlier time as loss. | `SilenceOnTheSourceDoesNotCountTowardAHold` |
+| Aliases are not probed | Nothing expires on an alias. | `SilenceOnAnAliasEndsNoHold`, `ProbationStopsOnAnAlias...` |
+| Records changed their meaning | The wire record has ages, and a former guest's record raises `unswept_epoch_count`. | `FlowRecordTest`, `ImportedRecordOfAFormerGuest...` |
+| Identifications of shared blocks | Only a block with one owner is sealed. | `SharedBlockIsNotSealed` |
+| Roles and waits | A hypervisor cannot move a suspended VM, and `--wait` waits for the move's source. | `OnlyAnOrchestratorMigratesASuspendedVm`, `test_source_relays_and_is_awaited...` |
+
+## Choices
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where the guest is checked | In the destination's VM, apart from the move, which proceeds without a guest. A mismatch is an ordinary change of the guest, with resets and foreign holds. | Withholding the transfer until the guest is heard. `--wait` would wait for a boot, and a host between two moves never has a guest. |
+| The source's loss totals | Not sent. Holds last up to one hold longer. | Sending them. The relay's losses are unknown anyway. |
+| Flows on a slice | They end. | Relaying them, as 967fd65 did. The source could not be powered off, and after a failed move the slice could not be revoked without its neighbors. |
+| A source that is not connected | No move, so an evacuation is as fast as before. | A move that times out after half of `host_timeout`. |
+| Moves on a border | The record carries both versions of the VM. | Deriving moves from the change set, which needs the VM table that borders keep encoded. |
+| An announced VM on its destination | Derived from the move. | In `HostConfig.vms`, where an earlier agent would attach it. |
+| Stopping the kernel program | `VmState::is_attached` is false. | A new flag, which would change the pinned layout. |
+| Floods on relayed ports | Not limited. | 967fd65's receipts. |
+
+## Faults that the tests found
+
+- The planner gave one ID to two attachments, because an announced one did not raise the counter.
+- A guest behind a switch that left for 1.2 s lost its flows at once: it still counted as present, so as its own successor.
+- An alias marked its address as reachable. Where the router loops no probes, that stopped the address's hold clock for good.
+- Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
+
+## Open
+
+- The VM's counters in `get vms` restart. The source's last 5 s of usage stay in its `usage` file if it is powered off at once.
+- `lookup` names no VM for the lease of a host between two overlapping moves, if the second was declared before the first transfer.
+- The audit has no moves, and scenarios have no `migrate_vms` fault, so emptying hosts is not measured.
+- The hook finds no VM that is named `NAME.HOST`.
+- A stream's long hold is lost if a move fails before the destination has reported it, as when a host dies.

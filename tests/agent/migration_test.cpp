@@ -1,0 +1,326 @@
+// Both agents of a move (S13), with a scripted leader.
+
+#include <gtest/gtest.h>
+
+#include "agent/flow/tracked_words.h"
+#include "agent/migration/flow_record.h"
+#include "agent/nat/vm.h"
+#include "state/long_hold_ledger.h"
+#include "tests/agent/moving_harness.h"
+
+namespace blocknat::agent {
+namespace {
+
+constexpr LeaseId kTransferredLeaseId{9};
+constexpr std::uint64_t kOtherGuestAddress = kGuestAddress + 1;
+
+class MigrationTest : public testing::Test {
+ protected:
+  MigrationTest() {
+    for (MovingHarness* host : {&source, &destination}) {
+      host->start_process();
+      host->commit();
+      host->commit_registration();
+      for (auto& [endpoint, reply] : host->border_replies) {
+        reply.revision = {1, 1000};
+      }
+    }
+    source.set_guest(kGuestAddress);
+    source.add_lease(1);
+    // The hosts' clocks differ.
+    destination.advance_time(10s);
+  }
+
+  void run_for(Duration duration) {
+    const Duration step = duration < 1s ? 1ms : 20ms;
+    for (Duration elapsed{}; elapsed < duration; elapsed += step) {
+      for (const auto& [sender, receiver] :
+           {std::pair(&source, &destination), std::pair(&destination, &source)}) {
+        sender->advance_time(step);
+        for (proto::MigrationMessage& message : std::exchange(sender->peer_messages, {})) {
+          sealed_lease_count += message.slice().leases_size();
+          receiver->core->handle_peer_message(sender_name, message, receiver->current_time);
+        }
+      }
+    }
+  }
+
+  TunneledPacket open_flow() {
+    source.commit();
+    return source.send_request(5000).value_or(TunneledPacket());
+  }
+
+  void announce_move() {
+    source.announce_move(/*is_source=*/true);
+    destination.announce_move(/*is_source=*/false);
+    run_for(300ms);
+  }
+
+  void switch_guest(std::uint64_t address = kGuestAddress) {
+    destination.set_guest(address);
+    run_for(100ms);
+  }
+
+  void declare_move() {
+    source.committed.mutable_config()->clear_vms();
+    *destination.committed.mutable_config()->add_vms() = destination.get_move().destination();
+    for (MovingHarness* host : {&source, &destination}) {
+      host->get_move().set_is_declared(true);
+      host->commit();
+    }
+    run_for(100ms);
+  }
+
+  void transfer_block() {
+    ASSERT_EQ(destination.reports.back().moves(0).state(), proto::MoveReport::RECEIVED);
+    proto::Lease& lease = *destination.committed.add_leases() = source.committed.leases(0);
+    lease.set_lease_id(kTransferredLeaseId.get_value());
+    lease.set_vm_ids(0, kMovedVmId.get_value());
+    lease.set_is_reissued(true);
+    source.committed.clear_leases();
+    for (MovingHarness* host : {&source, &destination}) {
+      host->get_move().set_transfer_sequence(1);
+      host->commit();
+    }
+    run_for(100ms);
+  }
+
+  void move_vm(std::uint64_t guest_address = kGuestAddress) {
+    announce_move();
+    switch_guest(guest_address);
+    declare_move();
+    transfer_block();
+  }
+
+  bool send_reply_to_destination(TunneledPacket request) {
+    request.lease_id = kTransferredLeaseId;
+    return destination.send_reply(request);
+  }
+
+  static nat::Vm& get_vm(MovingHarness& host, VmId vm_id) {
+    return *host.get_host().get_translator().find_vm(vm_id);
+  }
+  int count_moved_records() {
+    return get_vm(destination, kMovedVmId).get_tables().get_state().record_count;
+  }
+  bool is_in_probation() {
+    return destination.get_host()
+        .get_translator()
+        .find_lease(kTransferredLeaseId)
+        ->is_in_probation();
+  }
+
+  MovingHarness source;
+  MovingHarness destination;
+  std::string sender_name = "peer";
+  int sealed_lease_count = 0;
+};
+
+TEST_F(MigrationTest, FlowContinuesThroughTheSourceAndThenOnTheTransferredLease) {
+  const TunneledPacket request = open_flow();
+  announce_move();
+  EXPECT_TRUE(source.send_request(5000));
+  switch_guest();
+
+  const TunneledPacket relayed = destination.send_request(5000, kMovedVmId).value();
+  EXPECT_EQ(relayed.border, kPeerEndpoint);
+  EXPECT_EQ(relayed.public_endpoint, request.public_endpoint);
+  EXPECT_FALSE(source.send_request(5000));
+  EXPECT_FALSE(source.send_reply(request));
+  EXPECT_EQ(source.tunneled_packets.back().lease_id, relayed.lease_id);
+  EXPECT_FALSE(destination.send_reply(relayed, {{10, 2, 0, 2}, 6081}));
+  EXPECT_TRUE(destination.send_reply(relayed, kPeerEndpoint));
+  declare_move();
+  transfer_block();
+
+  EXPECT_TRUE(send_reply_to_destination(request));
+}
+
+TEST_F(MigrationTest, AgentWithAnotherCertificateMovesNoFlow) {
+  open_flow();
+  sender_name = "other";
+
+  announce_move();
+  switch_guest();
+
+  EXPECT_EQ(count_moved_records(), 0);
+  EXPECT_TRUE(source.send_request(5000));
+}
+
+TEST_F(MigrationTest, OtherGuestOnTheDestinationCausesNoSeal) {
+  const TunneledPacket request = open_flow();
+  announce_move();
+
+  switch_guest(kOtherGuestAddress);
+
+  EXPECT_FALSE(destination.send_request(5000, kMovedVmId));
+  EXPECT_TRUE(source.send_reply(request));
+}
+
+TEST_F(MigrationTest, OtherGuestGetsNeitherTheRepliesNorTheTuplesOfADeclaredMove) {
+  const TunneledPacket request = open_flow();
+
+  move_vm(kOtherGuestAddress);
+
+  for (std::uint16_t port = 5000; port < 5063; ++port) {
+    EXPECT_NE(destination.send_request(port, kMovedVmId).value().public_endpoint,
+              request.public_endpoint);
+  }
+  EXPECT_FALSE(send_reply_to_destination(request));
+}
+
+TEST_F(MigrationTest, RepliesWaitForTheGuestAlsoAfterARestart) {
+  const TunneledPacket request = open_flow();
+  move_vm(/*guest_address=*/0);
+  ASSERT_TRUE(destination.resume_process());
+
+  EXPECT_FALSE(send_reply_to_destination(request));
+  EXPECT_FALSE(get_vm(destination, kMovedVmId).get_tables().get_state().is_attached);
+  destination.set_guest(kGuestAddress);
+
+  EXPECT_EQ(destination.vm_packets.size(), 1);
+}
+
+TEST_F(MigrationTest, SealOutlastsARestart) {
+  const TunneledPacket request = open_flow();
+  announce_move();
+  switch_guest();
+
+  ASSERT_TRUE(source.resume_process());
+
+  EXPECT_FALSE(get_vm(source, kVmId).get_tables().get_state().is_attached);
+  EXPECT_FALSE(source.send_reply(request));
+  EXPECT_EQ(source.tunneled_packets.back().border, kPeerEndpoint);
+}
+
+TEST_F(MigrationTest, LostGuestsFlowsReachNoSuccessorAndEndWithoutAMove) {
+  for (const bool has_successor : {true, false}) {
+    source.set_guest(kGuestAddress);
+    const TunneledPacket request = open_flow();
+    source.guest.is_present = false;
+    source.core->handle_device_loss(kVmId, source.current_time);
+    source.set_guest(0);
+    EXPECT_FALSE(source.send_reply(request));
+
+    has_successor ? source.set_guest(kGuestAddress) : source.advance_time(6s);
+
+    EXPECT_EQ(get_vm(source, kVmId).get_tables().get_state().live_count, 0);
+    EXPECT_TRUE(source.vm_packets.empty());
+  }
+}
+
+TEST_F(MigrationTest, SilenceOnTheSourceDoesNotCountTowardAHold) {
+  open_flow();
+  run_for(kMinHoldDuration - 10s);
+
+  move_vm();
+
+  run_for(kMinHoldDuration - 10s);
+  EXPECT_EQ(count_moved_records(), 1);
+  run_for(30s);
+  EXPECT_EQ(count_moved_records(), 0);
+}
+
+TEST_F(MigrationTest, SilenceOnAnAliasEndsNoHold) {
+  open_flow();
+  announce_move();
+  switch_guest();
+
+  run_for(3 * kMinHoldDuration);
+
+  EXPECT_EQ(count_moved_records(), 1);
+}
+
+TEST_F(MigrationTest, ProbationStopsOnAnAliasAndContinuesAfterTheTransfer) {
+  source.committed.mutable_leases(0)->set_needs_probation(true);
+  source.committed.mutable_leases(0)->set_probation_ms(40'000);
+  source.commit();
+  run_for(25s);
+  announce_move();
+  switch_guest();
+  run_for(60s);
+  const nat::Vm& vm = get_vm(destination, kMovedVmId);
+  EXPECT_EQ(vm.get_ports().get_probation_count(), 1);
+
+  declare_move();
+  transfer_block();
+
+  run_for(10s);
+  EXPECT_TRUE(is_in_probation());
+  run_for(20s);
+  EXPECT_FALSE(is_in_probation());
+}
+
+TEST_F(MigrationTest, LongHoldsMoveAndKeepTheirOwner) {
+  const std::uint64_t owner = nat::get_hold_owner(get_vm(source, kVmId).get_tables().get_state());
+  const flow::Key key{kPublicAddress.get_value(), kServer.address.get_value(), 1088, 443,
+                      IpProtocol::Udp};
+  append_long_hold({.group_endpoint = {kPublicAddress, key.local_port},
+                    .port_bits = 1,
+                    .protocol = static_cast<std::uint8_t>(key.protocol),
+                    .remote = {kServer.address, key.remote_port},
+                    .owner = owner,
+                    .end_time = 600s},
+                   0s, *source.committed.mutable_leases(0)->mutable_long_holds());
+  source.commit();
+  const nat::LongHoldTable& holds = destination.get_host().get_translator().get_long_holds();
+
+  announce_move();
+  switch_guest();
+  EXPECT_TRUE(holds.is_tuple_held(key, nat::kAnyOtherGuest));
+  declare_move();
+  transfer_block();
+
+  EXPECT_FALSE(holds.is_tuple_held(
+      key, nat::get_hold_owner(get_vm(destination, kMovedVmId).get_tables().get_state())));
+}
+
+TEST_F(MigrationTest, SharedBlockIsNotSealed) {
+  source.committed.mutable_leases(0)->add_vm_ids(0);
+  open_flow();
+  announce_move();
+
+  switch_guest();
+
+  EXPECT_EQ(get_vm(source, kVmId).get_mode(), nat::VmMode::Sealed);
+  EXPECT_EQ(sealed_lease_count, 0);
+}
+
+TEST_F(MigrationTest, SealedBlockIsRevokedIfTheMoveEndsWithoutATransfer) {
+  open_flow();
+  announce_move();
+  switch_guest();
+
+  source.committed.mutable_config()->clear_moves();
+  source.commit();
+  run_for(2 * kMinHoldDuration);
+
+  EXPECT_TRUE(source.reports.back().released_leases().at(0).needs_revocation());
+}
+
+TEST_F(MigrationTest, ImportedRecordOfAFormerGuestKeepsItsEpochInUse) {
+  nat::FlowTables& tables = get_vm(source, kVmId).get_tables();
+  const migration::FlowRecord record{
+      .state = flow::FlowState::Established, .is_of_former_guest = 1, .protocol = IpProtocol::Udp};
+
+  migration::TableImporter(kMovedVmId, 1)
+      .import_records(tables, {reinterpret_cast<const char*>(&record), sizeof record});
+
+  EXPECT_EQ(tables.get_state().unswept_epoch_count, 1);
+}
+
+TEST(FlowRecordTest, KeepsTheAgesOfADatagramFlowOnAnotherClock) {
+  flow::Flow flow{.control = {.time_ms = 900, .state = flow::FlowState::Established},
+                  .protocol = IpProtocol::Udp};
+  flow::set_start_time_ms(flow, 400);
+
+  const flow::Flow decoded =
+      migration::decode_record(migration::encode_record(0, flow, {1000}), {71'000})
+          .value_or(flow::Flow());
+
+  EXPECT_EQ(decoded.control.time_ms, 70'900);
+  EXPECT_EQ(flow::get_start_time_ms(decoded), 70'400);
+}
+
+}  // namespace
+}  // namespace blocknat::agent
