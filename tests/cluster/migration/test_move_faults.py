@@ -9,10 +9,10 @@ import time
 
 import pytest
 
+from audit.underlay import Underlay
 from dev_cluster import wait_until
 from migrating_guests import PACKET_PATHS, RECORD_METRIC, GuestFlows, assert_reset
 from tcp_pairs import SERVER_ADDRESS, assert_connected
-from underlay import Underlay
 
 TARGETS = ["source", "destination", "leader", "border"]
 FAULTS = ["kill", "pause", "cut-off"]

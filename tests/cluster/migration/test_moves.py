@@ -8,10 +8,10 @@ import pytest
 
 from api_session import ApiSession
 from attachments import receive_token
+from audit.underlay import Underlay
 from dev_cluster import wait_until
 from migrating_guests import RECORD_METRIC, GuestFlows, assert_reset
 from tcp_pairs import SERVER_ADDRESS, assert_connected
-from underlay import Underlay
 
 
 def list_blocks(cluster, host):
