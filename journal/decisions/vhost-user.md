@@ -55,3 +55,15 @@ A closed TAP ends its guest's flows, so a crash of this process would have ended
 TAPs open. Each is stored under the identity of the socket file and its listener, and is closed if those have changed. A supervisor that
 passes one listening socket to successive guests defeats that, if it replaces a guest by one with the same MAC address while this
 process is down. The tests use a stand-in for the store, and the unit has not run under systemd.
+
+## Speed
+
+[The figures](../../docs/performance/paths.md#vhost-user-guests) miss the targets of three times Open vSwitch and three times nftables. The
+profile is flat: 47% is the rings, `net_vhost` and copies, 11% opening flows, 9% TLB misses in the BPF arrays, which have 4 KiB pages,
+and 3% atomic operations.
+
+## What remains
+
+- Runs on a physical NIC, in zero-copy mode, with a Linux guest under KVM, and under systemd.
+- Packed rings, and live migration, for which QEMU needs the dirty-page log.
+- A flood that fills a DPDK ring also displaces other guests' replies.

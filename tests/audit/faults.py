@@ -17,6 +17,7 @@ from audit.flood import Target
 from audit.region import BORDERS, CONTROLLERS, HOSTS
 from audit.traffic import spawn_module
 from audit.underlay import Underlay
+from audit.vhost_user import VhostUserHosts
 from cluster.support.dev_cluster import wait_until
 
 RECOVERY_TIMEOUT = 60
@@ -105,6 +106,7 @@ class FaultInjector:
         self.packet_path = packet_path
         self.cluster, self.node_client, self.traffic, self.event_log = cluster, node_client, traffic, event_log
         self.underlay = Underlay(cluster)
+        self.vhost_user = VhostUserHosts(cluster)
         self.vms = {vm.interface: vm for vm in region.VMS}
         self.addresses = dict(region.ADDRESSES)
         self.first_lease_ids = {}  # By the interface of each of MAIL_VMS.
@@ -340,6 +342,9 @@ class FaultInjector:
                     and self.cluster.get_metric(vm.host, "blocknat_agent_unattached_vms") == 0)
 
         wait_until(is_attached, RECOVERY_TIMEOUT, f"the interface of {vm.name} on {vm.host}")
+        if self.packet_path.has_vhost_user:
+            self.vhost_user.replace_veth(vm)
+            wait_until(is_attached, RECOVERY_TIMEOUT, f"the vhost-user device of {vm.name} on {vm.host}")
 
     def migrate_vm(self, interface):
         vm = self.vms[interface]

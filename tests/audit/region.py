@@ -26,6 +26,7 @@ class PacketPath(typing.NamedTuple):
     logged_gateways: tuple
     has_direct_egress: bool = False
     has_xdp_borders: bool = False
+    has_vhost_user: bool = False
 
 
 PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),
@@ -33,6 +34,7 @@ PACKET_PATHS = {"on": PacketPath("on", "on", ("wiki",)),
                 "logged": PacketPath("on", "on", tuple(ADDRESSES)),
                 "direct": PacketPath("on", "on", ("wiki",), has_direct_egress=True),
                 "xdp": PacketPath("on", "on", ("wiki",), has_xdp_borders=True),
+                "vhost-user": PacketPath("on", "on", ("wiki",), has_vhost_user=True),
                 "agents": PacketPath("on", "off", ("wiki",)),
                 "borders": PacketPath("off", "on", ("wiki",))}
 

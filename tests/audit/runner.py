@@ -64,6 +64,8 @@ class AuditRun:
                 (HOSTS, "blocknat_fast_path_opened_flows_total", path.agent_fast_path == "on")]:
             wait_until(lambda: any(self.cluster.get_metric(node, metric) for node in nodes) == is_expected,
                        description=f"{metric} of {nodes} on {path}")
+        if path.has_vhost_user:
+            wait_until(self.injector.vhost_user.has_translated_packets, description="packets in blocknat-vhost")
         if path.has_xdp_borders:
             wait_until(lambda: all(self.count_xdp_redirects(border, device) for border in BORDERS
                                    for device in ("eth0", "uplink")), description="XDP frames in both directions")
@@ -109,6 +111,10 @@ class AuditRun:
     def run_schedule(self, schedule):
         if self.packet_path.has_xdp_borders:
             self.prepare_xdp_peers()
+        if self.packet_path.has_vhost_user:
+            self.injector.vhost_user.start_daemons()
+            for vm in region.VMS:
+                self.injector.wait_until_attached(vm)
         self.record_uplinks()
         self.start_idle_vms()
         self.injector.run_dev("save-disk", *CONTROLLERS, *BORDERS, *HOSTS)
@@ -149,7 +155,8 @@ def record_run(schedule, packet_path, seed, output_directory):
             options_path = write_agent_options(output_directory, {"fast-path": packet_path.agent_fast_path})
             cluster.start("--hosts", len(HOSTS) + 1, "-f", manifest_path, f"--agent-argument=--config={options_path}",
                           f"--border-argument=--fast-path={packet_path.border_fast_path}",
-                          *["--border-argument=--xdp=on"] * packet_path.has_xdp_borders)
+                          *["--border-argument=--xdp=on"] * packet_path.has_xdp_borders,
+                          *["--underlay-mtu=1600"] * packet_path.has_vhost_user)
             return AuditRun(cluster, output_directory, seed, packet_path).run_schedule(schedule)
         finally:
             cluster.stop()

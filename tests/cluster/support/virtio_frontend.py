@@ -5,6 +5,7 @@ As a program, it relays frames between the device and a new TAP device, with the
 """
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -172,4 +173,8 @@ def relay_frames(path, tap_name, has_offloads):
 
 
 if __name__ == "__main__":
-    relay_frames(sys.argv[1], sys.argv[2], "--no-offloads" not in sys.argv)
+    try:
+        relay_frames(sys.argv[1], sys.argv[2], "--no-offloads" not in sys.argv)
+    except OSError as error:
+        if error.errno != errno.EBADFD:  # The TAP device was deleted.
+            raise

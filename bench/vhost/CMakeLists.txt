@@ -1,0 +1,6 @@
+if(NOT BLOCKNAT_BUILD_VHOST)
+  return()
+endif()
+add_executable(ring_load main.cpp clients.cpp plain_forwarder.cpp servers.cpp)
+target_link_libraries(ring_load PRIVATE blocknat_standin_virtio blocknat_vhost_uplink)
+add_dependencies(benchmarks ring_load)
