@@ -47,8 +47,8 @@ GuestConnection::GuestConnection(Services services, FileDescriptor socket,
     : services_(services),
       tap_(std::move(tap)),
       nic_(std::move(socket)),
-      guest_{&nic_, tap_.get(), tap_->get_interface_index(),
-             find_least_used_thread(services.state)},
+      guest_{&nic_, tap_.get(), tap_->get_interface_index(), find_least_used_thread(services.state),
+             [this] { return tap_->has_device(); }},
       on_close_(std::move(on_close)),
       watcher_(services.loop, nic_.get_socket(), [this] { handle_messages(); }) {
   const PacketThreads::Pause pause(services_.threads);

@@ -30,7 +30,7 @@ VhostBackend::VhostBackend(const PinDirectory& pins, const AgentMapSet& maps) {
   state.uplinks = {{kUnderlayInterface, &uplink_nic, &host}};
   state.steering = steering.get();
   for (const unsigned index : {0U, 1U}) {
-    guests_[index] = {&guest_nics[index], &host, kFirstVmInterface + index};
+    guests_[index] = {&guest_nics[index], &host, kFirstVmInterface + index, 0, [] { return true; }};
     state.guests[kFirstVmInterface + index] = &guests_[index];
   }
   forwarder.emplace(state, counters, 0, 1);

@@ -1,5 +1,6 @@
 // What the differential test does not show of blocknat-vhost's Forwarder.
 
+#include "agent/flow/hold_filter.h"
 #include "fastpath/agent/event_ring.h"
 #include "fastpath/bpf/tunnel_headers.h"
 #include "io/clock.h"
@@ -79,6 +80,9 @@ class VhostForwarderTest : public ProgramTest {
     return *std::ranges::find(agent->get_maps().vm_ports.get_elements<VmPort>(), 1U,
                               &VmPort::vm_id);
   }
+  std::uint32_t get_vm_index() const {
+    return &get_port() - agent->get_maps().vm_ports.get_elements<VmPort>().data();
+  }
   AgentSettings& get_settings() const { return vhost->state.maps->settings; }
   HostWatch& get_host_watch() const {
     return agent->get_maps().host_watch.get_elements<HostWatch>().front();
@@ -144,6 +148,27 @@ TEST_F(VhostForwarderTest, LeavesRepliesToTheHostForEgressRulesAndAfterTheReplyD
   get_host_watch().rule_states[1] = 0;
   EXPECT_TRUE(translate_reply());
   get_port().reply_deadline_ns = 1;
+  EXPECT_FALSE(translate_reply());
+}
+
+TEST_F(VhostForwarderTest, OpensNoFlowOnATupleThatMayHaveALongHold) {
+  ASSERT_TRUE(translate_request());
+  vhost_path::VmView view(*vhost->state.maps, get_vm_index());
+  ASSERT_TRUE(view.load_port(vhost->state, 1));
+  const flow::TableSet tables = view.get_state().tables;
+  for (flow::Bucket& bucket :
+       std::span(view.get_tables().tables[tables.current_table], tables.bucket_count)) {
+    flow::store_hold_filter(bucket.range.hold_filter, flow::kFullHoldFilter);
+  }
+
+  EXPECT_FALSE(translate_request(make_datagram({kVmAddress, 40001}, kServer)));
+}
+
+TEST_F(VhostForwarderTest, DeliversNoReplyAfterTheIdleTimeout) {
+  ASSERT_TRUE(translate_request() && translate_reply());
+
+  agent->set_flow_age(0, kClient, kServer, 1h, IpProtocol::Udp);
+
   EXPECT_FALSE(translate_reply());
 }
 

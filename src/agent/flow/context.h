@@ -47,6 +47,8 @@ struct TableView {
   VmLimits* limits = nullptr;
   /// False only if no kernel program and no other thread uses the memory.
   bool is_shared = true;
+  /// True for a user that forwards while no agent ends idle flows, as kernel programs do.
+  bool checks_idle_timeout = false;
   FlowListener* listener = nullptr;
 };
 #endif
@@ -118,7 +120,13 @@ inline void signal_agent(const Context& context);
 constexpr bool has_other_writers(const Context& /*context*/) {
   return true;
 }
+constexpr bool checks_idle_timeout(const Context& /*context*/) {
+  return true;
+}
 #else
+inline bool checks_idle_timeout(const Context& context) {
+  return context.view->checks_idle_timeout;
+}
 inline bool has_other_writers(const Context& context) {
   return context.view->is_shared;
 }

@@ -199,12 +199,11 @@ BLOCKNAT_FLOW_INLINE inline Verdict admit_inbound_packet(Context& context, const
     control.flags |= flow.protocol != IpProtocol::Tcp ? kHasStream : 0;
     return commit_control(context, record, control) ? Verdict::Held : Verdict::Contended;
   }
-#ifdef __bpf__
-  if (flow.control.get_age_ms(control.time_ms) >
-      vm.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
+  if (checks_idle_timeout(context) &&
+      flow.control.get_age_ms(control.time_ms) >
+          vm.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
     return Verdict::Expired;
   }
-#endif
   return Verdict::Forward;
 }
 

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "agent/flow/shared_memory.h"
+#include "fastpath/agent/external_path.h"
 #include "fastpath/routes.h"
 #include "io/device/interfaces.h"
 #include "io/socket.h"
@@ -76,6 +77,7 @@ AgentFastPath::AgentFastPath(const PinDirectory& pins, AgentMapSet maps,
                      std::bind_front(&AgentFastPath::attach_to_underlay, this)) {
   settings_.underlay_address = to_wire(options.underlay.address);
   settings_.underlay_port = to_wire(options.underlay.port);
+  get_external_state(maps_.external_path).socket_port = to_wire(options.socket_port);
   settings_.max_segment_size =
       static_cast<std::uint16_t>(options.tunnel_mtu - sizeof(Ipv4Header) - sizeof(TcpHeader));
 }

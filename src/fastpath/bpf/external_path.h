@@ -13,7 +13,7 @@ inline constexpr uint32_t kKeyVersionIndexBits = 12;
 
 /// Its last part changes with ExternalPathState, and with each check that is added to the programs.
 inline constexpr uint64_t kExternalLayoutId =
-    uint64_t{flow::kLayoutVersion} << 32U | uint64_t{kMapLayoutVersion} << 16U | 1U;
+    uint64_t{flow::kLayoutVersion} << 32U | uint64_t{kMapLayoutVersion} << 16U | 2U;
 
 /// On CLOCK_MONOTONIC, or 0. A thread that reads an uplink postpones it while it runs.
 struct alignas(64) ThreadDeadline {
@@ -23,6 +23,8 @@ struct alignas(64) ThreadDeadline {
 struct ExternalPathState {
   /// kExternalLayoutId of the agent, or 0 if the maps must not be used. It stays the first field.
   uint64_t layout_id;
+  /// As in ProgramSettings.
+  BigEndian<uint16_t> socket_port;
   /// Increases whenever replies may have been lost in an uplink's queue (S10).
   alignas(64) uint64_t loss_count;
   ThreadDeadline deadlines[kMaxExternalThreadCount];

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 
 #include "fastpath/bpf/steering_table.h"
 #include "vhost_path/forwarding/agent_maps.h"
@@ -22,6 +23,8 @@ struct Guest {
   unsigned interface_index = 0;
   /// Thread N serves queue N - first_thread_index, modulo the number of threads.
   std::size_t first_thread_index = 0;
+  /// Returns false if `interface_index` is no longer that of the TAP. Any thread may call it.
+  std::function<bool()> has_device;
 };
 
 struct Uplink {

@@ -64,6 +64,7 @@ void Forwarder::prefetch_flows(std::span<Lookup> lookups) {
   const std::span prefetchers = std::span(prefetchers_).first(new_flow_count);
   std::ranges::for_each(prefetchers, &nat::NewFlowPrefetcher::prefetch_range);
   std::ranges::for_each(prefetchers, &nat::NewFlowPrefetcher::prefetch_tuple);
+  std::ranges::for_each(prefetchers, &nat::NewFlowPrefetcher::prefetch_record);
 }
 
 template <flow::Direction PacketDirection>

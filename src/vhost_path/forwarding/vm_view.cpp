@@ -15,6 +15,7 @@ VmView::VmView(const AgentMaps& maps, std::uint32_t vm_index)
       maps_(maps),
       vm_index_(vm_index) {
   view_.limits = &maps.maps.vm_limits.get_elements<flow::VmLimits>()[vm_index];
+  view_.checks_idle_timeout = true;
   view_.listener = this;
 }
 
@@ -38,7 +39,7 @@ bool VmView::reload_port(const ForwardingState& state, std::uint64_t round_numbe
   if (map_table(0) && map_table(1) &&
       is_port_usable(vm_id_, flow::load_shared(port_.watch_index),
                      flow::load_shared(port_.device_id)) &&
-      is_unchanged()) {
+      is_device_of_guest(*guest->second) && is_unchanged()) {
     guest_ = guest->second;
   }
   return guest_ != nullptr;
@@ -57,6 +58,14 @@ bool VmView::is_port_usable(std::uint64_t vm_id, std::uint32_t watch_index,
   const auto watches = maps_.maps.guest_watches.get_elements<fastpath::GuestWatch>();
   return watch_index == 0 || (flow::load_shared(watches[watch_index].device_id) == device_id &&
                               fastpath::may_forward(maps_.host_watch, vm_index_, watch_index));
+}
+
+// Another VM's device may get the index of a removed TAP, but its port then has a later version.
+bool VmView::is_device_of_guest(const Guest& guest) {
+  if (confirmed_version_ != port_version_ && guest.has_device()) {
+    confirmed_version_ = port_version_;
+  }
+  return confirmed_version_ == port_version_;
 }
 
 bool VmView::map_table(std::uint32_t table_number) {

@@ -55,9 +55,12 @@ class VmView final : private flow::FlowListener {
 
   bool reload_port(const ForwardingState& state, std::uint64_t round_number);
   bool is_port_usable(std::uint64_t vm_id, std::uint32_t watch_index, std::uint64_t device_id);
+  bool is_device_of_guest(const Guest& guest);
   bool map_table(std::uint32_t table_number);
   void handle_flow_event(flow::FlowEvent event, const flow::Flow& flow) override;
   void handle_signal() override;
+  /// Only the agent has the exact set, so every match of a range's filter counts (S10).
+  bool check_long_hold(const flow::Key& /*key*/) override { return true; }
 
   const fastpath::VmPort& port_;
   std::uint64_t round_number_ = 0;
@@ -72,6 +75,8 @@ class VmView final : private flow::FlowListener {
   const AgentMaps& maps_;
   std::uint32_t vm_index_;
   std::uint64_t vm_id_ = 0;
+  /// The version of the port at which its interface index was that of a guest's device, or 0.
+  std::uint32_t confirmed_version_ = 0;
   std::array<MemoryMapping, 2> mappings_;
 };
 

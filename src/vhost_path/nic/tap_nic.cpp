@@ -2,6 +2,7 @@
 
 #include <linux/if_tun.h>
 #include <net/if.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/uio.h>
 
@@ -19,9 +20,22 @@ Result<std::unique_ptr<TapNic>> TapNic::adopt(FileDescriptor descriptor, const s
       ioctl(descriptor.get(), TUNGETIFF, &request) != 0 || name != request.ifr_name) {
     return make_error("the descriptor is not that of TAP device {}", name);
   }
-  auto nic = std::make_unique<TapNic>(std::move(descriptor), if_nametoindex(name.c_str()));
+  auto nic = std::make_unique<TapNic>(std::move(descriptor), name);
   nic->set_receive_offloads({});
   return nic;
+}
+
+TapNic::TapNic(FileDescriptor descriptor, std::string name)
+    : descriptor_(std::move(descriptor)),
+      name_(std::move(name)),
+      interface_index_(if_nametoindex(name_.c_str())) {}
+
+bool TapNic::has_device() const {
+  std::array<char, IF_NAMESIZE> name{};
+  pollfd request{.fd = descriptor_.get()};
+  // The descriptor of a deleted device reports POLLERR.
+  return if_indextoname(interface_index_, name.data()) != nullptr && name_ == name.data() &&
+         poll(&request, 1, 0) == 0;
 }
 
 void TapNic::set_receive_offloads(Offloads offloads) {

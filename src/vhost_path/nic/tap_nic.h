@@ -19,11 +19,13 @@ class TapNic final : public Nic {
   /// Fails unless `descriptor` is attached to the device `name`.
   static Result<std::unique_ptr<TapNic>> adopt(FileDescriptor descriptor, const std::string& name);
 
-  TapNic(FileDescriptor descriptor, unsigned interface_index)
-      : descriptor_(std::move(descriptor)), interface_index_(interface_index) {}
+  TapNic(FileDescriptor descriptor, std::string name);
 
   int get_descriptor() const { return descriptor_.get(); }
   unsigned get_interface_index() const { return interface_index_; }
+  /// Returns false if the device was deleted, renamed or moved to another namespace. It takes no
+  /// lock of the kernel.
+  bool has_device() const;
   /// Selects the offloads of the frames that receive_frames returns. It blocks.
   void set_receive_offloads(Offloads offloads);
 
@@ -37,6 +39,7 @@ class TapNic final : public Nic {
 
  private:
   FileDescriptor descriptor_;
+  std::string name_;
   unsigned interface_index_;
 };
 

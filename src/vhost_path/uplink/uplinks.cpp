@@ -97,7 +97,7 @@ Status Uplinks::open_xdp_devices(const Link& link, ForwardingState& state, Devic
   BLOCKNAT_ASSIGN_OR_RETURN(sockets, fastpath::BpfMap::create({.type = BPF_MAP_TYPE_XSKMAP,
                                                                .value_size = sizeof(int),
                                                                .capacity = queue_count}));
-  BLOCKNAT_ASSIGN_OR_RETURN(local_delivery, LocalDelivery::open());
+  BLOCKNAT_ASSIGN_OR_RETURN(local_delivery, LocalDelivery::open(state));
   BLOCKNAT_ASSIGN_OR_RETURN(
       nic, open_xdp_nic({link.name, link.mtu, queue_count, sockets.get_descriptor()}));
   BLOCKNAT_ASSIGN_OR_RETURN(program, fastpath::load_steering_program(*steering_table_, sockets));

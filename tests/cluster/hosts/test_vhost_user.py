@@ -10,9 +10,11 @@ import time
 
 import pytest
 
-from attachments import PUBLIC_ADDRESSES, receive_token, run_ip_commands
+from attachments import PUBLIC_ADDRESSES, get_link, receive_token, run_ip_commands
 from audit.underlay import Underlay
 from dev_cluster import KERNEL_VERSION, wait_until
+from guests import VethGuest, receives_text
+from network_namespace import NetworkNamespace
 from tcp_pairs import SERVER_ADDRESS, assert_bulk_transfer_is_intact, assert_connected
 from vhost_guests import HOST, VHOST_PROGRAM, VhostRegion, start_process, stop_process
 
@@ -221,6 +223,35 @@ def test_flows_survive_a_crash_of_the_process_unless_the_guest_is_replaced_meanw
         assert not flow.passes_reply(timeout=1)
 
 
+@pytest.mark.parametrize("removal", ["link delete web", "link set web netns {}"])
+def test_guest_gets_no_reply_of_another_device_with_the_index_of_its_tap(create_cluster, removal):
+    """N362."""
+    with (VhostRegion(create_cluster(), "dpdk") as region, NetworkNamespace.create() as other_namespace):
+        cluster = region.cluster
+        guest = region.add_guest("web", "10.0.0.5")
+        region.wait_for_translation(guest.open_udp_flow())
+        capture = guest.namespace.call(lambda: socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(3)))
+        index = get_link(cluster, HOST, "web")["ifindex"]
+        cluster.run_cli("delete", "vm", "web", "--yes")
+
+        def count_kernel_requests():
+            return cluster.get_metric(HOST, "blocknat_fast_path_packets_total", direction="outbound")
+
+        run_ip_commands(cluster, HOST, removal.format(cluster.get_nodes()["controller-0"]["pid"]))
+        cluster.has_fast_path = False  # Flows then do not wait for replies through the kernel's programs.
+        other = VethGuest(cluster, other_namespace, "bn-other", "02:00:00:00:00:0b", f"index {index}")
+        cluster.apply_manifest(
+            vms=[{"name": "other", "gateway": "lab", "host": HOST, "address": "10.0.0.5", "interface": "bn-other"}])
+        flow = other.create_flow()
+        wait_until(flow.passes_request)
+        initial_count = count_kernel_requests()
+        wait_until(lambda: flow.passes_request() and count_kernel_requests() > initial_count)
+        flow.server.sendto(b"private", flow.public_endpoint)
+
+        assert not receives_text(capture, b"private")
+        assert flow.passes_both()
+
+
 def test_guest_with_another_mac_address_waits_for_a_controller(create_cluster):
     with VhostRegion(create_cluster(), "af-xdp") as region:
         guest = region.add_guest("web", "10.0.0.5")
@@ -277,7 +308,7 @@ def test_guest_without_offloads_exchanges_segments_echoes_and_fragments(region):
         pass
 
 
-def test_reply_without_a_flow_reaches_the_agent(region):
+def assert_reply_without_a_flow_reaches_the_agent(region):
     flow = region.add_guest("stray", "10.0.4.5").open_udp_flow()
     region.wait_for_translation(flow)
     stranger = region.cluster.create_socket("internet", socket.SOCK_DGRAM)
@@ -292,6 +323,15 @@ def test_reply_without_a_flow_reaches_the_agent(region):
         return region.count_packets("to_host") > initial_counts[0] and count_drops() > initial_counts[1]
 
     wait_until(is_returned_to_the_agent)
+
+
+def test_reply_without_a_flow_reaches_the_agent(region):
+    assert_reply_without_a_flow_reaches_the_agent(region)
+
+
+def test_reply_without_a_flow_reaches_an_agent_that_shares_the_tunnel_port(create_cluster):
+    with VhostRegion(create_cluster(), "af-xdp", agent_arguments=["--socket-port=16081"]) as region:
+        assert_reply_without_a_flow_reaches_the_agent(region)
 
 
 def test_other_traffic_takes_the_tap(region):
