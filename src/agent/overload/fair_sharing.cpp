@@ -19,7 +19,8 @@ constexpr Duration kBusyMemory = 2s;
 /// The most that the headers of Ethernet, the tunnel and segmentation add to a packet.
 constexpr double kMaxPacketOverhead = 130;
 constexpr double kFullFrameSize = 1566;
-/// A VM with this part of the busiest VM's traffic is among the causes of congestion.
+/// A VM with this part of the traffic of the busiest VM, and of the host's own, is among the causes
+/// of congestion.
 constexpr double kMinCauseRatio = 0.8;
 
 double compute_cost_rate(double packet_rate, double byte_rate) {
@@ -29,6 +30,26 @@ double compute_cost_rate(double packet_rate, double byte_rate) {
 
 double compute_offered_cost_rate(const DirectionLoad& rates) {
   return compute_cost_rate(rates.packets + rates.dropped_packets, rates.bytes);
+}
+
+DirectionLoad sum_rates(std::size_t direction, const TrafficMeter& meter) {
+  DirectionLoad total;
+  for (const auto& [vm_id, vm] : meter.get_vms()) {
+    const DirectionLoad& rates = vm.rates.directions[direction];
+    total.bytes += rates.bytes;
+    total.packets += rates.packets;
+    total.dropped_packets += rates.dropped_packets;
+  }
+  return total;
+}
+
+/// Returns the uplink's bytes per second that are not the VMs', whose sum is `total`.
+double compute_other_rate(std::size_t direction, const congestion::UplinkLoad& load,
+                          const DirectionLoad& total) {
+  // A dropped reply has crossed the uplink.
+  const bool is_inbound = direction == static_cast<std::size_t>(flow::Direction::Inbound);
+  return std::max(0.0, load.bytes_per_second - total.bytes - kMaxPacketOverhead * total.packets -
+                           (is_inbound ? kFullFrameSize * total.dropped_packets : 0));
 }
 
 bool has_several_active_vms(const TrafficMeter& meter, MonotonicTime current_time) {
@@ -75,21 +96,18 @@ void FairSharing::record_sample(const congestion::UplinkLoads& loads, const Traf
   if (std::exchange(has_published_share_, has_share()) || has_share()) {
     publish_shares(current_time);
   }
-  update_flow_limits(pressures, meter, current_time);
+  update_flow_limits(loads, pressures, meter, current_time);
 }
 
 void FairSharing::update_share(std::size_t direction, const congestion::UplinkLoad& load,
                                bool is_congested, const TrafficMeter& meter,
                                MonotonicTime current_time) {
   std::vector<double> cost_rates;
-  DirectionLoad total;
   for (const auto& [vm_id, vm] : meter.get_vms()) {
     const DirectionLoad& rates = vm.rates.directions[direction];
     cost_rates.push_back(compute_cost_rate(rates.packets, rates.bytes));
-    total.bytes += rates.bytes;
-    total.packets += rates.packets;
-    total.dropped_packets += rates.dropped_packets;
   }
+  const DirectionLoad total = sum_rates(direction, meter);
   congestion::UplinkSample sample{.is_congested = is_congested,
                                   .has_limited_vm = total.dropped_packets > 0,
                                   .vm_rates = cost_rates,
@@ -101,11 +119,7 @@ void FairSharing::update_share(std::size_t direction, const congestion::UplinkLo
                                 1 - load.dropped_packets_per_second / total.packets),
                        0.0, 1.0)
           : 0;
-  // A dropped reply has crossed the uplink.
-  const bool is_inbound = direction == static_cast<std::size_t>(flow::Direction::Inbound);
-  sample.other_rate =
-      std::max(0.0, load.bytes_per_second - total.bytes - kMaxPacketOverhead * total.packets -
-                        (is_inbound ? kFullFrameSize * total.dropped_packets : 0));
+  sample.other_rate = compute_other_rate(direction, load, total);
   // The first understates a mix of packet sizes, and the second a queue that is draining.
   sample.total_rate = std::max(
       compute_cost_rate(load.packets_per_second, load.bytes_per_second),
@@ -130,13 +144,16 @@ void FairSharing::publish_shares(MonotonicTime current_time) {
   });
 }
 
-void FairSharing::update_flow_limits(const Pressures& pressures, const TrafficMeter& meter,
+void FairSharing::update_flow_limits(const congestion::UplinkLoads& loads,
+                                     const Pressures& pressures, const TrafficMeter& meter,
                                      MonotonicTime current_time) {
   std::array<double, 2> highest_cost_rates{};
-  for (const auto& [vm_id, vm] : meter.get_vms()) {
-    for (std::size_t direction = 0; direction < pressures.size(); ++direction) {
-      highest_cost_rates[direction] = std::max(
-          highest_cost_rates[direction], compute_offered_cost_rate(vm.rates.directions[direction]));
+  for (std::size_t direction = 0; direction < pressures.size(); ++direction) {
+    double& highest_rate = highest_cost_rates[direction];
+    highest_rate = compute_other_rate(direction, loads[direction], sum_rates(direction, meter));
+    for (const auto& [vm_id, vm] : meter.get_vms()) {
+      highest_rate =
+          std::max(highest_rate, compute_offered_cost_rate(vm.rates.directions[direction]));
     }
   }
   auto previous_controllers = std::exchange(flow_controllers_, {});

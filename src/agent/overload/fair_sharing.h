@@ -41,8 +41,8 @@ class FairSharing {
   void update_share(std::size_t direction, const congestion::UplinkLoad& load, bool is_congested,
                     const TrafficMeter& meter, MonotonicTime current_time);
   void publish_shares(MonotonicTime current_time);
-  void update_flow_limits(const Pressures& pressures, const TrafficMeter& meter,
-                          MonotonicTime current_time);
+  void update_flow_limits(const congestion::UplinkLoads& loads, const Pressures& pressures,
+                          const TrafficMeter& meter, MonotonicTime current_time);
 
   VmVisitor visit_vms_;
   AdmissionControl& admission_;

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxPacketsPerCompleteRead = 2;
 constexpr std::size_t kMinShareDivisor = 8;
 /// A probe doubles the admitted floods only if they are below this part of the saturating rate,
 /// because a failed probe overflows the queue with other addresses' replies.
-constexpr double kMaxProbedLoad = 1.0 / 8;
+constexpr double kMaxProbedLoad = 1.0 / 16;
 /// That rate counts as 1% higher after each probe interval, since the reader may have been starved.
 constexpr double kSaturatedRateGrowth = 1.01;
 

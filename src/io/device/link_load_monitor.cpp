@@ -4,6 +4,8 @@
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
 
+#include <set>
+
 #include "io/clock.h"
 #include "io/device/features.h"
 #include "io/device/packet_filters.h"
@@ -21,13 +23,22 @@ constexpr Duration kDiscoveryInterval = 10s;
 /// headers of its segments.
 constexpr double kSaturatedUtilization = 0.92;
 constexpr double kMaxQueueDelaySeconds = 0.002;
-/// A device also drops single frames for other reasons, such as an unknown protocol. On an idle
-/// link of a bond, those can be all of its frames.
-constexpr double kMaxReceiveDropRatio = 0.005;
+/// Single frames are also dropped for other reasons, such as an unknown protocol or one socket's
+/// burst. On an idle link of a bond, those can be all of its frames.
+constexpr double kMaxDropRatio = 0.005;
 constexpr double kMaxReceiveDropsPerSecond = 100;
 
 bool is_stacked(const Link& link) {
   return link.kind == "bond" || link.kind == "team" || link.kind == "bridge" || link.kind == "vlan";
+}
+
+/// Returns false for a qdisc that may limit one class of traffic, such as the node's backups, while
+/// the NAT's packets pass.
+bool has_one_capacity(const QueueingDiscipline& discipline) {
+  static const std::set<std::string_view> kKinds{
+      "bfifo", "cake",  "clsact",     "codel", "fq",  "fq_codel", "fq_pie", "ingress",
+      "mq",    "pfifo", "pfifo_fast", "pie",   "red", "sfq",      "tbf"};
+  return kKinds.contains(discipline.kind);
 }
 
 rtnl_link_stats64 query_link_statistics(unsigned interface_index) {
@@ -117,10 +128,17 @@ std::map<unsigned, LinkLoadMonitor::Counters> LinkLoadMonitor::query_counters() 
         .received_packets = link.rx_packets,
         .receive_drop_count = link.rx_dropped + link.rx_missed_errors + link.rx_fifo_errors};
   }
+  std::set<unsigned> classful_indexes;
+  for (const QueueingDiscipline& discipline : disciplines) {
+    if (!has_one_capacity(discipline)) {
+      classful_indexes.insert(discipline.interface_index);
+    }
+  }
   for (const QueueingDiscipline& discipline : disciplines) {
     // A root qdisc includes the statistics of its children.
     const auto entry = counters.find(discipline.interface_index);
-    if (entry != counters.end() && discipline.parent == TC_H_ROOT) {
+    if (entry != counters.end() && discipline.parent == TC_H_ROOT &&
+        !classful_indexes.contains(discipline.interface_index)) {
       entry->second.queue_drop_count = discipline.drop_count;
       entry->second.queue_throttle_count = discipline.overlimit_count;
       entry->second.backlog_bytes = discipline.backlog_bytes;
@@ -144,10 +162,11 @@ UplinkLoads LinkLoadMonitor::compute_loads(const Uplink& uplink, const Counters&
     outbound.queue_seconds = current.backlog_bytes / outbound.bytes_per_second;
   }
   outbound.is_saturated =
-      outbound.dropped_packets_per_second > 0 || outbound.queue_seconds > kMaxQueueDelaySeconds;
+      outbound.dropped_packets_per_second > kMaxDropRatio * outbound.packets_per_second ||
+      outbound.queue_seconds > kMaxQueueDelaySeconds;
   inbound.has_receive_drops =
       get_rate(&Counters::receive_drop_count) >
-      std::max(kMaxReceiveDropRatio * inbound.packets_per_second, kMaxReceiveDropsPerSecond);
+      std::max(kMaxDropRatio * inbound.packets_per_second, kMaxReceiveDropsPerSecond);
   for (UplinkLoad& load : loads) {
     load.is_saturated |=
         uplink.max_bytes_per_second != 0 &&

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import json
 import os
 import re
 import socket
@@ -170,6 +171,32 @@ def test_full_link_refuses_only_the_busy_vm_and_is_named(cluster, node, risk):
     assert any(f"{node} (by busy)" in message for message in list_findings("quiet").values())
     assert cluster.get_metric("border-0", "blocknat_border_condition", condition="healthy") == 1
     wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_flow_rate_limit") == 0)
+
+
+def test_shaped_class_of_other_traffic_causes_no_refusal(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    declare_vm(cluster, "busy", "10.0.0.2", "port0")
+    busy_socket = UdpFlow.open(cluster, "busy").client
+    backups = []
+    for node, peer in itertools.permutations(["host-0", "border-0"]):
+        for command in ["qdisc add dev eth0 root handle 1: htb",
+                        "class add dev eth0 parent 1: classid 1:2 htb rate 100kbit",
+                        "qdisc add dev eth0 parent 1:2 pfifo limit 10",
+                        "filter add dev eth0 parent 1: protocol ip u32 match ip dport 9 0xffff flowid 1:2"]:
+            cluster.run_in(node, "tc", *command.split())
+        backups.append((cluster.create_socket(node, socket.SOCK_DGRAM), cluster.get_nodes()[peer]["address"]))
+
+    # At most 2,000 flows a second, for at least 3 s.
+    for port in range(2000, 8000):
+        busy_socket.sendto(b"request", (SERVER_ADDRESS, port))
+        if port % 20 == 0:
+            for backup_socket, address in backups:
+                backup_socket.sendto(bytes(1000), (address, 9))
+            time.sleep(0.01)
+
+    for node in "host-0", "border-0":
+        assert json.loads(cluster.run_in(node, *"tc -json -stats qdisc show dev eth0 root".split()).stdout)[0]["drops"]
+    assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") == 0
 
 
 @pytest.mark.exclusive
