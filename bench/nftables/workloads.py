@@ -182,21 +182,25 @@ class Benchmark:
                 yield f"TCP stream {name}: Gbit/s", generator.system, rate / 1e9
 
     def measure_scaling(self) -> Samples:
-        """Each core sends its own packets through the border alone. The rates include the generator."""
+        """Each core sends its own packets through one node alone, all for one VM. The rates include the generator."""
         self.open_flows(100_000, record=True)
-        name = f"border on {len(CPUS)} cores"
-        for generator in self.generators * self.round_count:
-            rounds: dict[int, list[Round]] = collections.defaultdict(list)
-            for thread_count in (1, len(CPUS)) * (self.slice_count // 4):
-                generator.schedule_daemons(CPUS[:thread_count], os.SCHED_BATCH)
-                rounds[thread_count].append(Round(generator, "border"))
-                rounds[thread_count][-1].run_slice(flow_count=100_000, seconds=SLICE_SECONDS, thread_count=thread_count)
-            costs = {count: statistics.mean(map(Round.compute_net_cost, rounds[count])) for count in rounds}
-            rates = {count: compute_rate([entry.results[0] for entry in rounds[count]]) for count in rounds}
-            yield f"{name}: % efficiency", generator.system, 100 * costs[1] / costs[len(CPUS)]
-            total_rate = rates[len(CPUS)]
-            yield f"{name}, with generator: % efficiency", generator.system, 100 * total_rate / rates[1] / len(CPUS)
-            yield f"{name}, with generator: 1,000 packets/s", generator.system, 2 * total_rate / 1000
+        for path, core_count in ("border", len(CPUS)), ("hypervisor", min(len(CPUS), 4)):
+            for generator in self.generators * self.round_count:
+                yield from self.measure_efficiency(generator, path, core_count)
+
+    def measure_efficiency(self, generator: Generator, path: str, core_count: int) -> Samples:
+        name = f"{path} on {core_count} cores"
+        rounds: dict[int, list[Round]] = collections.defaultdict(list)
+        for thread_count in (1, core_count) * (self.slice_count // 4):
+            generator.schedule_daemons(CPUS[:thread_count], os.SCHED_BATCH)
+            rounds[thread_count].append(Round(generator, path))
+            rounds[thread_count][-1].run_slice(flow_count=100_000, seconds=SLICE_SECONDS, thread_count=thread_count)
+        costs = {count: statistics.mean(map(Round.compute_net_cost, rounds[count])) for count in rounds}
+        rates = {count: compute_rate([entry.results[0] for entry in rounds[count]]) for count in rounds}
+        yield f"{name}: % efficiency", generator.system, 100 * costs[1] / costs[core_count]
+        total_rate = rates[core_count]
+        yield f"{name}, with generator: % efficiency", generator.system, 100 * total_rate / rates[1] / core_count
+        yield f"{name}, with generator: 1,000 packets/s", generator.system, 2 * total_rate / 1000
 
 
 WORKLOADS: dict[str, tuple[Settings, Callable[[Benchmark], Samples]]] = {
