@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace blocknat::agent {
+namespace {
+
+/// One call of handle_timeout runs one host, and another for each such delay of their timers.
+constexpr Duration kDelayPerExtraHost = 2ms;
+
+}  // namespace
 
 AgentCore::AgentCore(std::vector<HostOptions> hosts, AgentEnvironment& environment,
                      DatagramSink& tunnel_sink, DatagramSink* link_sink, MonotonicTime current_time)
@@ -129,14 +135,15 @@ void AgentCore::handle_timeout(MonotonicTime current_time) {
   if (const auto round = repeat_schedule_.take_round(current_time)) {
     repeat_first_packets(*round);
   }
-  // A host that is due again at once waits for the next call, so that packets get a turn.
+  // Packets get a turn after each host, unless the hosts' timers are falling behind. A host that is
+  // due again at once waits for the next call.
   std::vector<HostIndex> due_hosts;
   for (; !timers_.empty(); timers_.pop()) {
     const auto [deadline, host_index] = timers_.top();
     if (deadline != host_slots_[host_index].scheduled_deadline) {
       continue;
     }
-    if (deadline > current_time) {
+    if (deadline + kDelayPerExtraHost * std::ssize(due_hosts) > current_time) {
       break;
     }
     host_slots_[host_index].scheduled_deadline = kNoDeadline;
@@ -215,7 +222,9 @@ void AgentCore::finish_event(MonotonicTime current_time) {
     const MonotonicTime deadline = host_slots_[host_index].has_moves
                                        ? host.get_next_deadline()
                                        : host.get_translator().get_next_deadline();
-    if (deadline <= current_time) [[unlikely]] {
+    // A host whose timer is due already waits for its turn in handle_timeout.
+    if (deadline <= current_time && host_slots_[host_index].scheduled_deadline > current_time)
+        [[unlikely]] {
       run_host(host_index, current_time);
     } else {
       schedule_host(host_index, deadline);

@@ -46,7 +46,7 @@ void SocketReader::receive_batch(void (SocketReader::*receive_readable)()) {
     return;
   }
   if (link_pacer_.is_busy() && !has_backlog()) {
-    std::this_thread::sleep_until(link_pacer_.get_next_batch_time());
+    wait_for_batch_time();
   }
   link_pacer_.record_batch(
       link_socket_->get_counters().received_count + tunnel_socket_.get_counters().received_count,
@@ -56,6 +56,19 @@ void SocketReader::receive_batch(void (SocketReader::*receive_readable)()) {
     receive_link_datagrams();
   } else {
     (this->*receive_readable)();
+  }
+}
+
+void SocketReader::wait_for_batch_time() {
+  const MonotonicTime batch_time = link_pacer_.get_next_batch_time();
+  for (MonotonicTime current_time = get_monotonic_time(); current_time < batch_time;
+       current_time = get_monotonic_time()) {
+    if (core_.get_next_deadline() > current_time) {
+      std::this_thread::sleep_until(batch_time);
+      return;
+    }
+    core_.handle_timeout(current_time);
+    on_core_input_();
   }
 }
 

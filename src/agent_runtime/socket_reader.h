@@ -34,6 +34,8 @@ class SocketReader {
   /// Reads the socket that became readable or, in a busy process with a stand-in link, waits for
   /// the next batch time and reads both.
   void receive_batch(void (SocketReader::*receive_readable)());
+  /// Gives the time until the next batch to the core's timers, and sleeps for the rest.
+  void wait_for_batch_time();
   void receive_tunnel_datagrams();
   void receive_link_datagrams();
   void handle_link_slice(std::span<const Datagram> datagrams, MonotonicTime arrival_time);
