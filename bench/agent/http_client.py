@@ -19,7 +19,7 @@ user root;
 pid nginx.pid;
 worker_rlimit_nofile 8192;
 events {{ worker_connections 4096; }}
-http {{ access_log off; server {{ listen {address}:80 http2 backlog=4096; root .; }} }}
+http {{ access_log off; open_file_cache max=1; server {{ listen {address}:80 http2 backlog=4096; root .; }} }}
 """
 
 

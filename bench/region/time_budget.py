@@ -92,8 +92,9 @@ def main() -> None:
     print("machine:", *(f"{name}={count / sum(ticks.values()):.0%}" for name, count in ticks.items()))
     print(f"start_seconds={traffic_time - 1 - launch_time:.1f}", *(f"{key}={report[key]:.0f}" for key in [
         "connections_per_second", "connections_per_cpu_second", "peak_live_connections", "lease_count"]))
-    print(f"violations={sum(report['violations'].values())}", report["total"], "start_delay_us",
-          report["start_delay_us"])
+    violations = {kind: count for kind, count in report["violations"].items() if count}
+    print(f"violations={violations}", report["total"], "start_delay_us", report["start_delay_us"])
+    print(*report["violation_examples"][:1])
 
 
 if __name__ == "__main__":
