@@ -324,6 +324,7 @@ void AgentDaemon::start_session(HostIndex host_index) {
       if (update.status() == proto::AgentUpdate::OK && !update.leader_unreachable()) {
         devices_.confirm_declarations();
       }
+      socket_reader_->receive_due_batch();
     }
   };
   handlers.on_close = [this, host_index](Session& session, std::string_view reason) {

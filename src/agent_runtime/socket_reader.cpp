@@ -59,6 +59,13 @@ void SocketReader::receive_batch(void (SocketReader::*receive_readable)()) {
   }
 }
 
+void SocketReader::receive_due_batch() {
+  if (link_pacer_.is_busy() && !has_backlog() &&
+      get_monotonic_time() >= link_pacer_.get_next_batch_time()) {
+    receive_batch(&SocketReader::receive_link_datagrams);
+  }
+}
+
 void SocketReader::wait_for_batch_time() {
   const MonotonicTime batch_time = link_pacer_.get_next_batch_time();
   for (MonotonicTime current_time = get_monotonic_time(); current_time < batch_time;

@@ -27,6 +27,10 @@ class SocketReader {
   SocketReader(EventLoop& loop, AgentCore& core, Sockets sockets, Duration batch_interval,
                std::function<void()> on_core_input);
 
+  /// Reads the sockets if a busy process's next batch is due. The event loop looks at them only
+  /// after every ready handler, so a burst of controller messages calls this after each one.
+  void receive_due_batch();
+
   /// Returns the number of bundles and SYNs that the stand-in link has dropped under overload.
   std::uint64_t query_link_drop_count() const;
 
