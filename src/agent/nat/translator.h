@@ -15,13 +15,9 @@
 
 namespace blocknat::nat {
 
-inline constexpr std::size_t kNoNewFlowLimit = SIZE_MAX;
-
 /// Translates packets from VMs, and returns the number of flows that they created. Batches of 16 or
-/// more hide memory latency. After `max_new_flow_count` new flows, only VMs with fewer live flows
-/// than their floor get one; the others are refused with RefusalReason::Overloaded.
-std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
-                               std::size_t max_new_flow_count = kNoNewFlowLimit);
+/// more hide memory latency.
+std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time);
 
 /// Translates packets from borders. A packet is forwarded only if its lease ID and full 5-tuple
 /// match a flow (S5).
@@ -193,7 +189,7 @@ class Translator {
   std::size_t get_memory_usage() const;
 
  private:
-  friend std::size_t translate_outbound(std::span<Packet>, MonotonicTime, std::size_t);
+  friend std::size_t translate_outbound(std::span<Packet>, MonotonicTime);
   friend void translate_inbound(std::span<Packet>, MonotonicTime);
 
   void maintain_long_holds();

@@ -202,8 +202,7 @@ void translate_fragment(HostServices& host, LeaseTable& leases, const Packet& fr
 
 }  // namespace
 
-std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time,
-                               std::size_t max_new_flow_count) {
+std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_time) {
   std::size_t new_flow_count = 0;
   process_batch<kOutbound>(
       packets, current_time,
@@ -217,12 +216,11 @@ std::size_t translate_outbound(std::span<Packet> packets, MonotonicTime current_
             [[unlikely]] {
           packet.translator->host_.counters.drops[DropReason::UnknownVm] += lookup.is_parsed();
         } else if (lookup.is_parsed()) {
-          const bool has_opened = lookup.hint != nullptr && new_flow_count < max_new_flow_count &&
-                                  try_short_open(packet.translator->host_, *lookup.vm, *lookup.hint,
-                                                 packet, lookup.parsed);
-          new_flow_count += has_opened || lookup.vm->translate_outbound(
-                                              packet, lookup.parsed,
-                                              new_flow_count >= max_new_flow_count, lookup.hint);
+          const bool has_opened =
+              lookup.hint != nullptr && try_short_open(packet.translator->host_, *lookup.vm,
+                                                       *lookup.hint, packet, lookup.parsed);
+          new_flow_count +=
+              has_opened || lookup.vm->translate_outbound(packet, lookup.parsed, lookup.hint);
         } else {
           lookup.vm->record_parse_failure(lookup.status);
           if (lookup.status == ParseStatus::UnsupportedProtocol) {

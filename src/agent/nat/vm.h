@@ -78,7 +78,7 @@ class alignas(64) Vm final : public flow::FlowListener {
 
   // Packets (vm_outbound.cpp, vm_pending.cpp and vm_inbound.cpp).
   /// Returns true if the packet opened a flow.
-  bool translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+  bool translate_outbound(Packet& packet, const ParsedPacket& parsed,
                           const PortHint* hint = nullptr);
   /// Sends the waiting packets that can open a flow now, and refuses the others.
   void flush_pending_packets();
@@ -182,12 +182,12 @@ class alignas(64) Vm final : public flow::FlowListener {
   void resize_table();
   void schedule_work();
 
-  Outcome process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
+  Outcome process_outbound(Packet& packet, const ParsedPacket& parsed,
                            const PortHint* hint = nullptr);
   /// Returns false if the packet needs a flow of its own, like one that has passed every check.
   bool handle_special_packet(Packet& packet, const ParsedPacket& parsed, flow::PacketCheck check);
   flow::OpenResult open_flow(flow::Context& context, const Packet& packet,
-                             const ParsedPacket& parsed, bool is_overloaded);
+                             const ParsedPacket& parsed);
   flow::OpenResult open_verified_flow(flow::Context& context, const Packet& packet,
                                       const ParsedPacket& parsed);
   /// Notes that a flow has no prospect of a port. Returns true if that newly permits evictions.

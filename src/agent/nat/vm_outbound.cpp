@@ -22,35 +22,30 @@ struct Vm::OutboundFlows {
   flow::Verdict track_packet() const {
     return flow::track_packet<kOutbound>(context, vm.get_state());
   }
-  flow::OpenResult open_flow() const {
-    return vm.open_flow(context, packet, parsed, is_overloaded);
-  }
+  flow::OpenResult open_flow() const { return vm.open_flow(context, packet, parsed); }
   static bool can_defer_packet() { return true; }
 
   Vm& vm;
   flow::Context& context;
   const Packet& packet;
   const ParsedPacket& parsed;
-  bool is_overloaded;
 };
 
-bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
-                            const PortHint* hint) {
+bool Vm::translate_outbound(Packet& packet, const ParsedPacket& parsed, const PortHint* hint) {
   // process_outbound drops the other fragments.
   if (parsed.is_fragment && flow::owns_address(get_state(), parsed.source.address.get_value()))
       [[unlikely]] {
     translate_outbound_fragment(packet);
     return false;
   }
-  const Outcome outcome = process_outbound(packet, parsed, is_overloaded, hint);
+  const Outcome outcome = process_outbound(packet, parsed, hint);
   if (outcome == Outcome::NeedsPort || outcome == Outcome::NeedsSpace) [[unlikely]] {
     queue_packet(packet, parsed, outcome == Outcome::NeedsSpace);
   }
   return outcome == Outcome::Opened;
 }
 
-Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, bool is_overloaded,
-                                 const PortHint* hint) {
+Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, const PortHint* hint) {
   flow::Context context = tables_.make_context();
   context.key = make_key(kOutbound, parsed);
   const flow::PacketCheck check = flow::check_outbound_packet(
@@ -67,8 +62,8 @@ Vm::Outcome Vm::process_outbound(Packet& packet, const ParsedPacket& parsed, boo
   flow::FlowDecision decision = flow::FlowDecision::Contended;
   for (int attempt = 0; attempt < kMaxOpenAttempts && decision == flow::FlowDecision::Contended;
        ++attempt) {
-    decision = flow::resolve_outbound_flow(
-        OutboundFlows{*this, context, packet, parsed, is_overloaded}, context, get_state());
+    decision = flow::resolve_outbound_flow(OutboundFlows{*this, context, packet, parsed}, context,
+                                           get_state());
   }
   switch (decision) {
     [[likely]] case flow::FlowDecision::Forward:
@@ -122,7 +117,7 @@ bool Vm::handle_special_packet(Packet& packet, const ParsedPacket& parsed,
 }
 
 flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
-                               const ParsedPacket& parsed, bool is_overloaded) {
+                               const ParsedPacket& parsed) {
   const flow::VmState& state = get_state();
   if (parsed.kind == PacketKind::EchoRequest && verified_flows_.has_flow(context.key) &&
       !flow::is_destination_denied(state, context.key)) {
@@ -133,10 +128,8 @@ flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
     }
   }
   flow::OpenResult result = flow::OpenResult::Refused;
-  if (is_overloaded && std::cmp_greater_equal(state.live_count, gateway_.min_ports_per_vm)) {
-    context.refusal_reason = RefusalReason::Overloaded;
-  } else if (flow::is_near_destination_limit(context, state) &&
-             searcher_.is_at_port_limit(context, gateway_.max_ports_per_vm)) {
+  if (flow::is_near_destination_limit(context, state) &&
+      searcher_.is_at_port_limit(context, gateway_.max_ports_per_vm)) {
     context.refusal_reason = RefusalReason::VmPortLimit;
   } else {
     result = flow::open_flow(context, state, true);
@@ -199,7 +192,7 @@ void Vm::translate_outbound_fragment(const Packet& fragment) {
   Packet packet = make_packet(datagram);
   if (ParsedPacket parsed;
       !datagram.empty() && host_.parse_packet(packet, parsed) == ParseStatus::Ok) {
-    translate_outbound(packet, parsed, false);
+    translate_outbound(packet, parsed);
   }
   if (packet.should_forward) {
     // The VM knows of a smaller path MTU. finish_outbound has counted a larger datagram.

@@ -41,7 +41,7 @@ void Vm::process_pending_packets(bool should_retry) {
     Outcome outcome = pending.needs_space ? Outcome::NeedsSpace : Outcome::NeedsPort;
     const auto retry_packet = [&] {
       Packet packet = make_packet(pending.bytes);
-      outcome = process_outbound(packet, pending.parsed, false);
+      outcome = process_outbound(packet, pending.parsed);
       if (packet.should_forward) {
         host_.sink.send_to_border(packet.lease_id, pending.bytes);
       }

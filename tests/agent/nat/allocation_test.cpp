@@ -256,7 +256,7 @@ TEST_F(AllocationTest, ReportsUsageByPortAndDestination) {
   }
 }
 
-TEST_F(TranslatorTest, OverloadRefusesOnlyNewFlowsAboveTheFloor) {
+TEST_F(TranslatorTest, OverloadLimitRefusesOnlyNewFlowsOfItsVm) {
   const VmIndex light_vm = add_neighbor();
   grant_blocks(4);
   ASSERT_EQ(open_udp_flows(vm, gateway.min_ports_per_vm).size(), gateway.min_ports_per_vm);
@@ -271,7 +271,14 @@ TEST_F(TranslatorTest, OverloadRefusesOnlyNewFlowsAboveTheFloor) {
                       .length = static_cast<std::uint32_t>(buffers[index].size()),
                       .vm_index = sockets[index].first};
   }
-  EXPECT_EQ(translate_outbound(packets, current_time, 1), 2U);
+  const VmId heavy_vm_id = translator->list_vms().front().config.id;
+  translator->update_limits([&](const flow::VmState& state, flow::VmLimits& limits) {
+    if (VmId(state.vm_id) == heavy_vm_id) {
+      limits.overload_interval_ns = 1'000'000'000;
+      limits.overload_end_ns = UINT64_MAX;
+    }
+  });
+  EXPECT_EQ(translate_outbound(packets, current_time), 2U);
   for (std::size_t index = 0; index < packets.size(); ++index) {
     EXPECT_EQ(packets[index].should_forward, index != 1);
   }
