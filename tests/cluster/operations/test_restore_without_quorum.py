@@ -96,9 +96,15 @@ def test_restore_keeps_a_long_hold_that_is_newer_than_the_backup(create_cluster,
     def count_long_holds():
         return cluster.get_metric("controller-0", "blocknat_controller_long_holds")
 
+    def list_lease_ids():
+        result = cluster.run_cli("get", "leases", "-o", "json", check=False)
+        leases = json.loads(result.stdout or "{}").get("leases", [])
+        return {lease["id"] for lease in leases if lease["state"] == "leased"}
+
     cluster = start_cluster(create_cluster, tmp_path, border_count=1, controller_count=1, udp_timeout="2m")
     flow = UdpFlow.open(cluster, "web")
     cluster.run_cli("backup", "save", tmp_path / "region.backup")
+    backup_lease_ids = list_lease_ids()  # The restored state lists them until it has revoked them.
     cluster.run_cli("dev", "pause", "controller-0")
     for _ in range(3):
         time.sleep(0.05)  # Replies that are over 10 ms apart make the flow a stream.
@@ -117,5 +123,5 @@ def test_restore_keeps_a_long_hold_that_is_newer_than_the_backup(create_cluster,
     cluster.run_cli("backup", "restore", tmp_path / "region.backup", "--yes")
     cluster.run_cli("dev", "start", "border-0", "host-0")
 
-    wait_until(lambda: get_status(cluster).get("blocks", {}).get("leased"), 120, "a lease")
+    wait_until(lambda: list_lease_ids() - backup_lease_ids, 120, "a new lease")
     assert_fixed(count_long_holds() > 0, "blocks are granted without the stream's long hold")
