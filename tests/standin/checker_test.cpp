@@ -277,6 +277,21 @@ TEST_F(BindingCheckerTest, VmReusesItsOwnClosedTupleAtOnceButNotALiveOne) {
   EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
 }
 
+TEST_F(BindingCheckerTest, ResetFromTheNatEndsAHandshakeButNoConnection) {
+  Packet reset = make_outbound_packet(plan, {0, 0, 5000, Protocol::Tcp}, 101);
+  reset.source = {get_public_address(0), 2048};
+  reset.kind = PacketKind::Rejection;
+  reset.tcp_flags = kRst;
+  send_from_port(5000, 100, kSyn, FlowTag::kOpening);
+  checker.check_packet(reset, 101);
+  send_from_port(5001, 102, kSyn, FlowTag::kOpening);
+  send_from_port(5001, 103, kAck);
+  EXPECT_EQ(violations, ViolationCounts{});
+  checker.check_packet(reset, 104);
+  send_from_port(5002, 105, kSyn, FlowTag::kOpening);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+}
+
 TEST_F(BindingCheckerTest, DelayedSynOfAnEndedFlowTakesNoTupleButALaterSegmentDoes) {
   send_from_port(5001, 102, kSyn, FlowTag::kOpening);
   send_from_port(5000, 100, kSyn, FlowTag::kOpening);

@@ -90,6 +90,7 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
   if (packet.kind == PacketKind::Rejection &&
       get_public_address_index(packet.source.address) < plan_.initial_gateway_by_address.size()) {
     ++statistics_.events.server_rejections;
+    record_rejection(packet);
     return false;
   }
   if (packet.kind != PacketKind::Tagged || !has_valid_endpoints(packet) ||
@@ -128,6 +129,17 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
     update_binding(*binding, packet);
   }
   return true;
+}
+
+/// The NAT moves a SYN to another port if its answer may belong to a live connection, and resets
+/// the server's end of the abandoned handshake.
+void BindingChecker::record_rejection(const Packet& packet) {
+  Binding* const binding =
+      (packet.tcp_flags & kRst) != 0 ? bindings_.find_entry(make_tuple_key(packet)) : nullptr;
+  if (binding != nullptr && binding->state == BindingState::Opening) {
+    binding->state = BindingState::Retrying;
+    binding->expiry_tick = binding->send_tick + get_timeouts(binding->vm).reuse_delay + 1;
+  }
 }
 
 bool BindingChecker::has_valid_endpoints(const Packet& packet) const {

@@ -11,7 +11,7 @@ namespace blocknat::sim {
 
 enum class BindingState : std::uint8_t {
   Opening,
-  /// The VM has reset an answer to its SYN, and will send the SYN again.
+  /// The VM or the NAT has reset an answer to the SYN, which the VM will send again.
   Retrying,
   Established,
   /// The server has answered a DNS query.
@@ -92,6 +92,7 @@ class BindingChecker {
   Tick get_earliest_end_tick(const Binding& binding) const {
     return binding.expiry_tick - get_timeouts(binding.vm).reuse_delay - 1;
   }
+  void record_rejection(const Packet& packet);
   bool has_valid_endpoints(const Packet& packet) const;
   bool has_valid_tag(const Packet& packet, Tick current_tick) const;
   bool is_overtaken(const Binding& binding, const Binding& flow, const Packet& packet,
