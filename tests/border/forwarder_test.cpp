@@ -348,15 +348,17 @@ TEST_F(ForwarderTest, AnswersAPeerOfARevokedBlockOncePerSecond) {
   EXPECT_EQ(parsed.destination.address, kServer.address);
 }
 
-TEST_F(ForwarderTest, DoesNotAnswerASynToARevokedBlock) {
+TEST_F(ForwarderTest, DoesNotAnswerTcpToARevokedBlock) {
   log_.fence_block(kBlock);
   publish_log();
-  Bytes syn(sizeof(Ipv4Header) + sizeof(TcpHeader));
-  build_tcp_packet(syn, {.source = kServer, .destination = kPublicEndpoint, .flags = kTcpSyn});
 
-  send_inbound(syn);
+  for (const std::uint8_t flags : {kTcpSyn, kTcpAck}) {
+    Bytes segment(sizeof(Ipv4Header) + sizeof(TcpHeader));
+    build_tcp_packet(segment, {.source = kServer, .destination = kPublicEndpoint, .flags = flags});
+    send_inbound(segment);
+  }
 
-  EXPECT_EQ(get_drop_count(DropReason::RevokedBlock), 1U);
+  EXPECT_EQ(get_drop_count(DropReason::RevokedBlock), 2U);
   EXPECT_THAT(uplink_.packets, IsEmpty());
 }
 

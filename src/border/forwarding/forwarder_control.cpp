@@ -21,13 +21,6 @@ constexpr std::uint64_t kFirstKernelRound = 2;
 constexpr Duration kIdleEchoInterval = 1s;
 constexpr std::size_t kMaxProbeSourceTries = 8;
 
-/// An unsolicited SYN is never answered (RFC 5382, REQ-4).
-bool is_connection_request(std::span<const std::uint8_t> packet, const ParsedPacket& parsed) {
-  return parsed.kind == PacketKind::Tcp &&
-         (view_header<TcpHeader>(&packet[parsed.ip_header_length]).flags & (kTcpSyn | kTcpAck)) ==
-             kTcpSyn;
-}
-
 }  // namespace
 
 void Forwarder::handle_timeout(MonotonicTime current_time) {
@@ -245,11 +238,11 @@ void Forwarder::reject_inbound(std::span<const std::uint8_t> packet, bool is_rev
     return;
   }
   counters_.count_drop(is_revoked ? DropReason::RevokedBlock : DropReason::NoLease);
-  // A peer of a revoked flow is told to stop before the block gets its next holder.
+  // A UDP or ICMP peer of a revoked flow is told to stop before the block gets its next holder. A
+  // reset could end a connection of the next lease, which this border may not have yet (P4).
   ParsedPacket parsed;
   if (!is_revoked || parse_packet(packet, parsed) != ParseStatus::Ok ||
-      is_connection_request(packet, parsed) ||
-      !is_public_unicast(parsed.source.address.get_value()) ||
+      parsed.protocol == IpProtocol::Tcp || !is_public_unicast(parsed.source.address.get_value()) ||
       view_.table->addresses.contains(parsed.source.address) ||
       !unreachable_limiter_.admit_event(
           combine_hashes(hash_value(parsed.source), hash_value(parsed.destination)),
