@@ -5,10 +5,6 @@
 // hints and a table's only writer compare many at once.
 // Freestanding: this header also compiles for the BPF target.
 
-#ifndef __bpf__
-#include <emmintrin.h>
-#endif
-
 #include "agent/flow/context.h"
 #include "agent/flow/shared_memory.h"
 
@@ -17,24 +13,28 @@ namespace blocknat::flow {
 #ifndef __bpf__
 inline constexpr uint32_t kPrivateEntriesPerLine = 16;
 
-[[gnu::always_inline]] inline uint32_t match_bytes(__m128i bytes, uint32_t tag) {
-  return _mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(static_cast<char>(tag))));
+template <typename Element>
+using Vector16 = Element __attribute__((ext_vector_type(16)));
+
+/// Returns a bit for each of the 16 `elements` whose highest byte is `tag`.
+template <typename Element>
+[[gnu::always_inline]] inline uint32_t match_elements(const Element* elements, uint32_t tag) {
+  Vector16<Element> vector;
+  __builtin_memcpy(&vector, __builtin_assume_aligned(elements, 16), sizeof vector);
+  const auto tags = __builtin_convertvector(vector >> (sizeof(Element) - 1) * 8, Vector16<uint8_t>);
+  return __builtin_bit_cast(
+      uint16_t, __builtin_convertvector(tags == static_cast<uint8_t>(tag), Vector16<bool>));
 }
 
 /// Returns a bit for each record of `bucket` with `tag`.
 [[gnu::always_inline]] inline uint32_t match_tags(const Bucket& bucket, uint32_t tag) {
-  return match_bytes(_mm_load_si128(reinterpret_cast<const __m128i*>(bucket.tags)), tag);
+  return match_elements(bucket.tags, tag);
 }
 
 /// Returns a bit for each of the kPrivateEntriesPerLine `entries` with `tag`.
 [[gnu::always_inline]] inline uint32_t match_entry_line(const uint32_t* entries, uint32_t tag) {
-  const auto load_tags = [&](int index) {
-    return _mm_srli_epi32(_mm_load_si128(reinterpret_cast<const __m128i*>(entries) + index),
-                          kFlowIndexBits);
-  };
-  return match_bytes(_mm_packus_epi16(_mm_packs_epi32(load_tags(0), load_tags(1)),
-                                      _mm_packs_epi32(load_tags(2), load_tags(3))),
-                     tag);
+  static_assert(kFlowIndexBits == 24);
+  return match_elements(entries, tag);
 }
 
 /// These two return bit N for a match at the Nth position of a search that starts at `start`.
