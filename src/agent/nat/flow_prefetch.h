@@ -25,7 +25,6 @@ struct FlowLookup {
 /// Stage 1.
 [[gnu::always_inline]] inline void prefetch_state(const flow::TableView& view) {
   __builtin_prefetch(view.state);
-  __builtin_prefetch(&view.state->live_count);
   __builtin_prefetch(view.state->traffic);
 }
 
@@ -87,6 +86,20 @@ template <flow::Direction PacketDirection>
   __builtin_prefetch(lookup.record);
 }
 
+/// Stage 4: the counters that change if the packet ends the flow in `record`.
+[[gnu::always_inline]] inline void prefetch_flow_end(const flow::TableView& view,
+                                                     const flow::Flow& record) {
+  const flow::FlowState state = flow::load_shared(record.control).state;
+  if (state == flow::FlowState::Established) [[likely]] {
+    return;
+  }
+  __builtin_prefetch(&view.state->live_count);
+  if (state == flow::FlowState::Closing) {
+    const std::uint32_t index = flow::get_used_port_index(record.get_key(flow::Direction::Inbound));
+    __builtin_prefetch(&flow::get_used_port_word(*view.state, index / 64));
+  }
+}
+
 /// The inputs of flow::open_flow for which the first port has been prefetched.
 struct PortHint {
   std::uint32_t random_bits;
@@ -109,6 +122,7 @@ class NewFlowPrefetcher {
         lookup.table +
         flow::compute_destination_hash(key, state.hash_seed).get_bucket_index(lookup.bucket_count));
     __builtin_prefetch(&state.connection_interval_ns);
+    __builtin_prefetch(&state.live_count);
     for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
       __builtin_prefetch(&state.traffic[lane]);
     }

@@ -27,7 +27,7 @@ Density choose_density(const FlowTables& tables) {
   return tables.get_view().is_shared &&
                  tables.get_state().tables.bucket_count < kMinDenseBucketCount
              ? Density{55, 20}
-             : Density{78, 50};
+             : Density{78, 52};
 }
 
 }  // namespace

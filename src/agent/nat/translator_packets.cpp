@@ -13,9 +13,7 @@ namespace {
 
 constexpr flow::Direction kOutbound = flow::Direction::Outbound;
 constexpr flow::Direction kInbound = flow::Direction::Inbound;
-constexpr std::size_t kGroupSize = 32;
-/// The packets by which prefetch_flow_end precedes the translation.
-constexpr std::size_t kLookahead = 3;
+constexpr std::size_t kGroupSize = 64;
 
 /// The stages assign each member before they read it.
 struct Lookup {
@@ -44,15 +42,6 @@ bool is_syn(const Packet& packet, const ParsedPacket& parsed) {
     for (const Packet& packet : packets) {
       packet.translator->prefetch_members();
     }
-  }
-}
-
-/// The VM's next segment ends a Closing flow, which clears its port's bit.
-[[gnu::always_inline]] inline void prefetch_flow_end(const Lookup& lookup) {
-  const flow::Flow* const record = lookup.flow.record;
-  if (record != nullptr && flow::load_shared(record->control).state == FlowState::Closing) {
-    const std::uint32_t index = flow::get_used_port_index(record->get_key(kInbound));
-    __builtin_prefetch(&flow::get_used_port_word(lookup.vm->get_tables().get_state(), index / 64));
   }
 }
 
@@ -100,6 +89,11 @@ template <flow::Direction PacketDirection>
   for (const NewFlowPrefetcher& prefetcher : std::span(prefetchers, new_flow_count)) {
     prefetcher.prefetch_record();
   }
+  for (const Lookup& lookup : lookups) {
+    if (lookup.flow.record != nullptr) {
+      prefetch_flow_end(lookup.vm->get_tables().get_view(), *lookup.flow.record);
+    }
+  }
 }
 
 /// For each packet, calls `get_host`, `prefetch_vm` and `find_vm`, and later `translate` unless the
@@ -127,10 +121,6 @@ template <flow::Direction PacketDirection>
     }
     prefetch_flows<PacketDirection>(packets.data(), lookups, prefetchers.data(), get_host);
     for (Packet* packet = packets.data(); const Lookup& lookup : lookups) {
-      if (const std::size_t next_index = &lookup - lookups.data() + kLookahead;
-          PacketDirection == kOutbound && next_index < lookups.size()) {
-        prefetch_flow_end(lookups[next_index]);
-      }
       if (lookup.flow.record == nullptr ||
           !try_short_path<PacketDirection>(get_host(*packet), *lookup.vm, *lookup.flow.record,
                                            *packet, lookup.parsed)) {
