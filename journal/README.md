@@ -19,6 +19,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Demand prediction](decisions/demand-prediction.md): headroom follows two decaying counts of the busiest destination.
 - [One flow table per VM](decisions/vm-flow-table.md): flat memory that the agent and its kernel program share.
 - [Flow and hold tables](decisions/flow-and-hold-tables.md): the first layout, which the shared table replaced.
+- [The translator's speed](decisions/translator-speed.md): prefetch stages, a short path through the same rules, and dense tables on huge pages.
 - [Bounded work per call](decisions/translator-stalls.md): growth and expiry are incremental, for set-up p99.
 - [Choosing a port](decisions/port-choice.md): one address per server, no shared port, and idle datagram flows as in Linux.
 - [TCP under loss](decisions/tcp-under-loss.md): model endpoints check that no flow ends earlier than documented.
