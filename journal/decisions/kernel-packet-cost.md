@@ -41,3 +41,18 @@ machine. The second column divides the programs' samples by those of the TAP's w
 
 **Not built.** A cache from a packet's hash to its record would skip the private index, about 0.4 µs per connection. An [earlier one](kernel-fast-path.md) lost 3% at a
 million flows, and with real round-trip times its own line is as cold.
+
+## Result
+
+Three later alternating rounds, on a quieter machine, in µs per connection with direct egress and the border's tc program. The agent's daemon, which other changes
+made cheaper, accounts for 0.8 of the gain.
+
+| | Hypervisor | Border | Together, against nftables |
+| --- | --- | --- | --- |
+| Before | 17.0 (16.4-19.7) | 5.6 | 0.93x |
+| After | 15.1 (14.2-15.4) | 5.8 | 1.00x |
+| nftables | 15.7 (14.9-18.0) | 5.3 | |
+| No NAT | 9.6 (9.0-9.9) | 4.2 | 1.52x |
+
+**An average host misses its target too.** At 500 connections a second, in one run each, the kernel's part was 52 µs per connection against 56 for nftables, and the
+daemon added 9. That is 4.6 ms a second in 65 wake-ups, each with cold caches: sweeps, border probes and the poll of the counters. No function had over a tenth of it.

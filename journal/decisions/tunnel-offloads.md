@@ -48,6 +48,10 @@ The pair's program checks the port's version and the guest's watch again, since 
 poll counters to notice a broken pair, and so stopped merging with the agent. Here the first program records when a segment entered, and the second clears that.
 After 50 ms without a clearing, replies bypass the pair, with or without an agent. UDP is not merged: that failed on Linux 6.1, and VXLAN does not do it by default.
 
+**The download still misses VXLAN's rate.** The receive thread takes 1,350 ns per segment against 600: about 300 for the program, 100 for the decapsulation, and 320 for the
+veth and the second pass through GRO. Merging before the translation would save an estimated 220 ns and reach 0.83 times VXLAN, but a merged packet that needs the agent would have to
+be encapsulated again. A VXLAN socket cannot merge our frames, because its inner packet starts at 2 modulo 4 bytes and Geneve's at 0.
+
 ## Port 6081
 
 OVN's Geneve socket binds the port on every address, so one of the two could not start.

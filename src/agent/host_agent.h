@@ -78,6 +78,10 @@ class alignas(64) HostAgent final : public nat::TranslatorSink, migration::Migra
   void handle_stall(Duration duration);
   /// Call after the translator has processed packets.
   void handle_traffic(MonotonicTime current_time);
+  /// A kernel program has received a reply from the border at `source` since `earliest_time`.
+  void record_border_reception(Ipv4Address source, MonotonicTime earliest_time) const {
+    services_.borders.record_reception(source, earliest_time);
+  }
   /// Does the work that is due. Call it after every other event, and at get_next_deadline.
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;

@@ -142,6 +142,9 @@ std::uint64_t FastPathDriver::query_external_loss_count() const {
 }
 
 void FastPathDriver::poll_counters() {
+  for (const Ipv4Address address : fast_path_.take_heard_borders()) {
+    host_.record_border_reception(address, last_poll_time_);
+  }
   last_poll_time_ = get_monotonic_time();
   failed_update_count_ = store_.retry_updates();
   const fastpath::AgentMapSet& maps = store_.get_maps();

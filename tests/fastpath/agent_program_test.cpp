@@ -113,6 +113,15 @@ TEST_F(AgentProgramTest, ReadsTheOptionsOfASynAsUserSpaceDoes) {
   EXPECT_EQ(agent_->count_backend_work().opened_flow_count, usual_options.size() + 1);
 }
 
+TEST_F(AgentProgramTest, ReportsEachBorderWhoseReplyItHasReceivedOnce) {
+  open_flow();
+  EXPECT_EQ(agent_->fast_path->take_heard_borders(), std::vector{kBorder.address});
+
+  reply_.source = Ipv4Address(10, 2, 0, 2);
+  EXPECT_FALSE(forwards_reply(reply_));
+  EXPECT_TRUE(agent_->fast_path->take_heard_borders().empty());
+}
+
 TEST_F(AgentProgramTest, CachedLeaseFollowsItsOwners) {
   open_flow();
   const BpfMap& lease_owners = agent_->get_maps().lease_owners;

@@ -65,7 +65,7 @@ void BorderMonitor::set_borders(const proto::HostConfig& config, tunnel::LogPosi
 bool BorderMonitor::record_reception(Ipv4Address source, MonotonicTime current_time) {
   Border* border = find_border(source);
   if (border != nullptr) {
-    border->last_reception_time = current_time;
+    border->last_reception_time = std::max(border->last_reception_time, current_time);
   }
   return border != nullptr;
 }

@@ -244,6 +244,21 @@ void AgentFastPath::set_daemon_deadline(MonotonicTime deadline) {
   flow::store_shared(settings_.daemon_deadline_ns, deadline.time_since_epoch().count());
 }
 
+std::vector<Ipv4Address> AgentFastPath::take_heard_borders() {
+  std::vector<Ipv4Address> addresses;
+  if (!programs_) {
+    return addresses;
+  }
+  for (auto& entry :
+       programs_->get_array<ProgramSettings>("program_settings").front().heard_borders) {
+    if (const BigEndian<std::uint32_t> address{flow::load_shared(entry.raw)}; address.raw != 0) {
+      flow::store_shared(entry.raw, 0);
+      addresses.emplace_back(address.get());
+    }
+  }
+  return addresses;
+}
+
 std::uint32_t AgentFastPath::find_vm_index(VmId vm_id) const {
   const auto states = maps_.vm_states.get_elements<flow::VmState>();
   const auto state = std::ranges::find(states, vm_id.get_value(), &flow::VmState::vm_id);

@@ -79,6 +79,8 @@ class AgentFastPath {
   void set_forwarding(VmId vm_id, bool may_forward, MonotonicTime reply_deadline);
 
   Endpoint get_underlay() const { return options_.underlay; }
+  /// Returns the borders from which the programs have received data frames since the last call.
+  std::vector<Ipv4Address> take_heard_borders();
   BorderRoutes& get_border_routes() { return border_routes_; }
   void set_host_id(HostId host_id) { settings_.host_id = host_id.get_value(); }
   /// After `deadline`, the programs refuse the connections for which they need the daemon.

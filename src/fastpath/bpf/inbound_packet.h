@@ -20,6 +20,16 @@ BLOCKNAT_BPF_FUNCTION int track_inbound(flow::Context* context) {
                                         : flow::Verdict::Contended);
 }
 
+/// The daemon need not probe a border whose replies arrive.
+inline void record_heard_border(BigEndian<uint32_t> address) {
+  if (ProgramSettings* settings = find_element(program_settings, 0)) {
+    uint32_t& entry = settings->heard_borders[get_border_cache_index(address)].raw;
+    if (flow::load_shared(entry) != address.raw) {
+      flow::store_shared(entry, address.raw);
+    }
+  }
+}
+
 /// Returns false if the packet's lease has no owner.
 inline bool load_lease_owners(PacketState& state) {
   state.owners = {{find_cached_value(&LookupCaches::lease_owners, state.context.lease_id)}};
@@ -116,6 +126,7 @@ inline int handle_underlay_packet(__sk_buff& buffer, AgentSettings& settings) {
       !is_border(settings, outer->ip.source)) {
     return pass_to_daemon(SlowPathReason::UnknownSender);
   }
+  record_heard_border(outer->ip.source);
   if (!read_reply(buffer, *state)) {
     return pass_to_daemon(SlowPathReason::PacketType);
   }

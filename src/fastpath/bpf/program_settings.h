@@ -16,6 +16,9 @@ struct ProgramSettings {
   uint32_t needs_merger;
   /// On CLOCK_MONOTONIC. When the first segment entered the pair since one last left it, or 0.
   alignas(64) uint64_t merger_wait_start_ns;
+  /// The borders whose data frames have arrived since the daemon cleared their entries, or 0.
+  /// Indexed like AgentSettings::border_cache.
+  alignas(64) BigEndian<uint32_t> heard_borders[256];
 };
 
 }  // namespace blocknat::fastpath
