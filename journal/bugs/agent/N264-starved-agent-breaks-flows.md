@@ -15,8 +15,9 @@ floor, which the discard did too.
 | Also deciding every 128 KiB, since one read took over 100 ms | 0 | 8% | 31,100 |
 | 300 hosts, 151,000 connections/s, a fifth of a CPU: before | 103,236 | 80% | 5,000 |
 | Dropping SYNs by the queue's delay | 4,692 | 51% | 13,200 |
+| Also with admission control and the faster translator | 0 | 0% | 84,500 |
 
-**What remains.** In the last row, the sweeps and heartbeats of 300 hosts take half of the CPU. No policy helps once periodic work and established
+**What remains.** In the row with 4,692, the sweeps and heartbeats of 300 hosts took half of the CPU. No policy helps once periodic work and established
 traffic alone exceed it. VMs on devices have a queue each, so their floods do not cause this discard for others.
 
 **Tests.** `SlowReaderTest.DropsSynsBeforeTheQueueExpires`, `SynFilterTest`, `ReceiveQueuePolicyTest.QueueDelayOutlastsARestartOfTheTimer`.
