@@ -146,7 +146,7 @@ class AgentDaemon final : private AgentEnvironment {
   attachment::DropSampler host_drops_;
   FlowLog flow_log_;
   std::optional<AgentCore> core_;
-  PeerSessions peer_sessions_{loop_, configuration_.underlay};
+  PeerSessions peer_sessions_{loop_, configuration_.fast_path.underlay};
   Timer core_timer_;
   /// By host index.
   std::vector<std::unique_ptr<UsageRecorder>> usage_recorders_;

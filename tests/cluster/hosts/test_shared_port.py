@@ -56,6 +56,8 @@ def test_agent_shares_its_port_with_an_overlay_network(create_cluster, tmp_path,
     assert_bulk_transfer_is_intact(pair)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     assert opener.open(f"http://{nodes['host-0']['metrics']}/readyz", timeout=10).status == 200
+    # Other agents connect to the declared port for a migration.
+    wait_until(lambda: cluster.run_in("host-0", "ss", "-Hlnt", "sport = :6081").stdout, description="a TCP listener")
 
     cluster.run_cli("host", "reload", "host-0")
     wait_for_ping(cluster, "vm-0", SERVER_ADDRESS)
