@@ -11,9 +11,12 @@ constexpr std::size_t kFullBatchSize = 64;
 
 /// The flows that a VM may open at once. One that keeps reaching the limit gets few, because its
 /// bursts would refill the queue.
-constexpr double kLightBurstFlowCount = 64;
+constexpr double kMinLightBurstFlowCount = 16;
+constexpr double kMaxLightBurstFlowCount = 64;
 constexpr double kHeavyBurstFlowCount = 4;
-constexpr Duration kRefusalMemory = 500ms;
+constexpr Duration kRefusalMemory = 2s;
+/// A VM is also heavy if its mean rate exceeds half of the limit by this much.
+constexpr double kLightFlowRate = 8;
 
 bool was_refused(const flow::VmState& state, std::uint64_t time_ns) {
   return flow::load_shared(state.last_refusal_reason) == flow::RefusalReason::Overloaded &&
@@ -156,13 +159,15 @@ void AdmissionControl::publish_limits(MonotonicTime current_time) {
       return;
     }
     const auto vm = meter_.get_vms().find(vm_id);
-    const bool is_heavy = was_refused(state, time_ns) ||
-                          (limits.overload_end_ns <= time_ns && vm != meter_.get_vms().end() &&
-                           vm->second.rates.flows > *limit);
+    const bool is_heavy =
+        was_refused(state, time_ns) ||
+        (vm != meter_.get_vms().end() && vm->second.mean_flow_rate > *limit / 2 + kLightFlowRate);
     const double interval_ns = 1e9 / *limit;
     flow::store_shared(limits.overload_interval_ns, interval_ns);
     flow::store_shared(limits.overload_burst_ns,
-                       interval_ns * (is_heavy ? kHeavyBurstFlowCount : kLightBurstFlowCount));
+                       interval_ns * (is_heavy ? kHeavyBurstFlowCount
+                                               : std::clamp(*limit / 4, kMinLightBurstFlowCount,
+                                                            kMaxLightBurstFlowCount)));
     flow::store_shared(limits.overload_end_ns, time_ns + kLimitLifetime.count());
   });
 }

@@ -8,6 +8,8 @@
 namespace blocknat::agent {
 namespace {
 
+constexpr double kAveragingSeconds = 0.7;
+
 VmLoad read_totals(const flow::VmState& state, const flow::VmLimits& limits) {
   nat::VmStatus status;
   nat::read_traffic_counters(state, status);
@@ -33,6 +35,8 @@ void TrafficMeter::read_counters(const flow::VmState& state, const flow::VmLimit
     return;
   }
   vm.rates.flows = std::max(vm.totals.flows - previous.flows, 0.0) / seconds;
+  vm.mean_flow_rate +=
+      (vm.rates.flows - vm.mean_flow_rate) * seconds / (seconds + kAveragingSeconds);
   for (std::size_t index = 0; index < vm.rates.directions.size(); ++index) {
     for (const auto counter :
          {&DirectionLoad::bytes, &DirectionLoad::packets, &DirectionLoad::dropped_packets}) {

@@ -36,6 +36,8 @@ class TrafficMeter {
     VmLoad totals;
     /// In the last interval, and 0 in the VM's first.
     VmLoad rates;
+    /// An exponential average of `rates.flows`.
+    double mean_flow_rate = 0;
     MonotonicTime last_packet_time = MonotonicTime::min();
     MonotonicTime read_time;
   };
