@@ -5,6 +5,7 @@
 #include "agent/flow/tracked_words.h"
 #include "agent/migration/flow_record.h"
 #include "agent/nat/vm.h"
+#include "packet/build.h"
 #include "state/long_hold_ledger.h"
 #include "tests/agent/moving_harness.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr LeaseId kTransferredLeaseId{9};
 constexpr std::uint64_t kOtherGuestAddress = kGuestAddress + 1;
+/// From the last packet of a UDP flow to the end of its hold.
+constexpr Duration kTupleLifetime = kUdpTimeout + kReuseDelay;
 
 class MigrationTest : public testing::Test {
  protected:
@@ -181,6 +184,22 @@ TEST_F(MigrationTest, RepliesWaitForTheGuestAlsoAfterARestart) {
   EXPECT_EQ(destination.vm_packets.size(), 1);
 }
 
+TEST_F(MigrationTest, SealedSourceSendsNoResetToTheGuest) {
+  source.commit();
+  std::array<std::uint8_t, 64> buffer{};
+  const std::array packets = {build_tcp_packet(
+      buffer, {.source = {kVmAddress, 5000}, .destination = kServer, .flags = kTcpSyn})};
+  source.core->handle_device_packets(kVmId, packets, source.current_time);
+  ASSERT_EQ(source.tunneled_packets.size(), 1);
+
+  move_vm();
+  source.committed.mutable_config()->clear_moves();
+  source.commit();
+  run_for(1s);
+
+  EXPECT_TRUE(source.vm_packets.empty());
+}
+
 TEST_F(MigrationTest, SealOutlastsARestart) {
   const TunneledPacket request = open_flow();
   announce_move();
@@ -210,12 +229,21 @@ TEST_F(MigrationTest, LostGuestsFlowsReachNoSuccessorAndEndWithoutAMove) {
 }
 
 TEST_F(MigrationTest, SilenceOnTheSourceDoesNotCountTowardAHold) {
+  // A neighbor's lease makes the destination count the public address as reachable all along.
+  proto::HostConfig& config = *destination.committed.mutable_config();
+  proto::Vm& neighbor = *config.add_vms() = config.vms(0);
+  neighbor.set_attachment_id(kVmId.get_value() - 1);
+  neighbor.set_address(kVmAddress.get_value() + 1);
+  neighbor.set_interface("vnet1");
+  destination.add_lease(2);
+  destination.committed.mutable_leases(0)->set_vm_ids(0, neighbor.attachment_id());
+  destination.commit();
   open_flow();
-  run_for(kMinHoldDuration - 10s);
+  run_for(kTupleLifetime - 2s);
 
   move_vm();
 
-  run_for(kMinHoldDuration - 10s);
+  run_for(kTupleLifetime - 2s);
   EXPECT_EQ(count_moved_records(), 1);
   run_for(30s);
   EXPECT_EQ(count_moved_records(), 0);
@@ -226,7 +254,7 @@ TEST_F(MigrationTest, SilenceOnAnAliasEndsNoHold) {
   announce_move();
   switch_guest();
 
-  run_for(3 * kMinHoldDuration);
+  run_for(3 * kTupleLifetime);
 
   EXPECT_EQ(count_moved_records(), 1);
 }
@@ -293,7 +321,7 @@ TEST_F(MigrationTest, SealedBlockIsRevokedIfTheMoveEndsWithoutATransfer) {
 
   source.committed.mutable_config()->clear_moves();
   source.commit();
-  run_for(2 * kMinHoldDuration);
+  run_for(2 * kTupleLifetime);
 
   EXPECT_TRUE(source.reports.back().released_leases().at(0).needs_revocation());
 }

@@ -30,7 +30,7 @@ class MovingHarness : public AgentHarness {
     (is_source ? move.mutable_source() : move.mutable_destination())
         ->set_host_uid(kHostId.get_value());
     if (!is_source) {
-      config.clear_vms();
+      config.mutable_vms()->DeleteSubrange(0, 1);
     }
     commit();
   }

@@ -355,6 +355,22 @@ class FaultInjector:
                 self.apply_manifest(vms=[region.build_vm(vm)])
                 self.wait_until_attached(vm)
 
+    def migrate_vm_live(self, interface):
+        """As migrate_vm, but with `vm migrate`, so it is no disruption: no flow may end."""
+        vm = self.vms[interface]
+        vm = self.vms[interface] = vm._replace(host=HOSTS[(HOSTS.index(vm.host) + 1) % len(HOSTS)])
+        # The development cluster replaces the guest's device. Meanwhile, its packets must be lost without an error.
+        self.cluster.run_in(vm.name, "sh", "-ec", f"""
+            ip link show sink || ip tuntap add sink mode tun
+            ip link set sink up
+            ip address replace {vm.address}/32 dev sink
+            ip route replace default dev sink table default""")
+        with self.record_interval("assignment", client=self.traffic.clients[vm.name], field="host", value=vm.host):
+            wait_until(lambda: self.cluster.run_cli("vm", "migrate", vm.name, "--host", vm.host, "--wait",
+                                                    check=False).returncode == 0,
+                       RECOVERY_TIMEOUT, f"the migration of {vm.name}")
+            self.wait_until_attached(vm)
+
     def replace_vm(self, interface, host=None):
         """Replaces a VM by one with the same interface, address and ports, while late replies are due."""
         old_vm = self.vms[interface]

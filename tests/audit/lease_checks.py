@@ -160,6 +160,13 @@ def has_same_owner(record, lease, successor, time):
         event.time < time and str([event.vm]) == lease.owners for event in record.get_events("vm_deletion")))
 
 
+def is_transfer(record, lease, successor, time):
+    """Whether `successor`, read before `time`, follows the VM of `lease` to another host."""
+    return successor[1:4] == lease[1:4] and successor.owners == lease.owners and any(
+        event.field == "host" and event.value == successor.host != lease.host and event.start < time
+        and str([record.clients[event.client].vm]) == lease.owners for event in record.get_events("assignment"))
+
+
 def find_lease_ends(record):
     """Returns {lease: (last seen, first missed)} from the controller whose map lost the lease first.
 
@@ -180,7 +187,7 @@ def find_lease_ends(record):
                     moved_leases[lease[1:4]] = lease
                     continue
                 if any(other[1:5] == lease[1:5] and has_same_owner(record, lease, other, current.end)
-                       for other in added):
+                       or is_transfer(record, lease, other, current.end) for other in added):
                     replaced_leases.add(lease)
                 if lease not in ends or current.end < ends[lease][1]:
                     ends[lease] = previous.start, current.end

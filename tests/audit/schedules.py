@@ -52,6 +52,14 @@ SCHEDULES = {
         [(0, "swap_addresses"), (0, "replace_vm", "shop-3"), (0, "freeze_lease_map", "border-1", 5)],
         [(0, "migrate_vm", "shop-0"), (0, "drain_border", "border-2", 3), (1, "hand_over_agent", "host-2")],
     ],
+    "migrations": [
+        *REASSIGNMENT_ROUNDS,
+        start_streams("shop-2"),
+        [(0, "migrate_vm_live", "shop-2"), (0, "migrate_vm_live", "blog-0"), (0, "exhaust_ports", "shop-3", 4)],
+        [(0, "freeze_lease_map", "border-1", 4), (0.5, "migrate_vm_live", "shop-0"), (1, "migrate_vm_live", "wiki-0")],
+        [(0, "migrate_vm_live", "shop-2"), (0.1, "hand_over_agent", "host-0"), (0.1, "kill_node", "leader", "keep", 2)],
+        [(0, "replace_vm", "shop-2"), (0, "exhaust_ports", "shop-0", 6)],
+    ],
     "stopped_agents": [
         *REASSIGNMENT_ROUNDS,
         [(0, "pause_without_revocation", "host-0", 7)],

@@ -81,8 +81,6 @@ MIGRATION_MUTATIONS = {
         ("src/agent/migration/migrator_guests.cpp", r"if \(!is_same_guest\)", "if (!guest.is_present)")]),
     "seal": ("unsealed_transfer", [
         ("src/agent/migration/migrator_guests.cpp", r"return nat::VmMode::Sealed;", "return nat::VmMode::Normal;")]),
-    "reset_from_source": ("broken_flow", [
-        ("src/agent/nat/vm.cpp", r"mode_ (==|!=) VmMode::Sealed", r"0 \1 1")]),
     "final_pass": ("broken_flow", [
         ("src/agent/migration/table_exporter.cpp", r"digest != digests_\[slot\]", "digests_[slot] == 0")]),
     "sealed_block": ("misdelivered|early_reuse|early_grant", [
@@ -92,6 +90,8 @@ MIGRATION_MUTATIONS = {
 MASKED_MUTATIONS = {
     "released_lease": ("agent_test", "RestartTest.SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased",
                        ("src/agent/control/lease_reconciler.cpp", r"exported\.set_released\(.*\);", "")),
+    "reset_from_source": ("agent_test", "MigrationTest.SealedSourceSendsNoResetToTheGuest",
+                          ("src/agent/nat/vm.cpp", r"mode_ (==|!=) VmMode::Sealed", r"0 \1 1")),
     "moved_hold": ("agent_test", "MigrationTest.SilenceOnTheSourceDoesNotCountTowardAHold",
                    ("src/agent/nat/lease_table.cpp", r"lease->port_loss \+= kUnknownLoss;", "")),
     "borrowed_hold": ("agent_test", "MigrationTest.SilenceOnAnAliasEndsNoHold",

@@ -10,10 +10,6 @@
 namespace blocknat::sim {
 namespace {
 
-std::string get_vm_name(std::uint32_t vm) {
-  return fmt::format("vm-{}", vm);
-}
-
 template <typename Resource>
 void declare_node(Resource& resource, const std::string& name, const launcher::NodeSpec& node) {
   blocknat::declare_node(resource, name, {node.address, node.tunnel_port});
@@ -50,6 +46,9 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
   vm.set_gateway(plan.gateways[planned.gateway].name);
   vm.set_host(get_host_name(planned.host));
   vm.set_address(planned.private_address);
+  if (plan.migrating_vms.contains(index)) {
+    vm.set_guest_id(vm.name());  // Makes a change of the host a live migration.
+  }
   switch (context.settings.packet_path) {
     case PacketPath::Datagram:
       vm.set_interface(
@@ -63,6 +62,10 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
 }
 
 }  // namespace
+
+std::string get_vm_name(std::uint32_t vm) {
+  return fmt::format("vm-{}", vm);
+}
 
 std::string get_host_name(std::uint32_t host) {
   return fmt::format("host-{}", host);
@@ -105,6 +108,9 @@ proto::ApplyRequest make_fault_manifest(const RunContext& context, std::size_t f
     deletion.set_kind(proto::RESOURCE_KIND_VM);
     deletion.set_name(get_vm_name(replacement.old_vm));
     *request.add_vms() = make_vm(context, replacement.new_vm);
+  }
+  for (const VmMigration& migration : fault.migrations) {
+    (*request.add_vms() = make_vm(context, migration.vm)).set_host(get_host_name(migration.host));
   }
   return request;
 }

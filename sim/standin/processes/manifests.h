@@ -8,12 +8,13 @@
 // The API requests that declare a scenario's region and change it.
 namespace blocknat::sim {
 
+std::string get_vm_name(std::uint32_t vm);
 std::string get_host_name(std::uint32_t host);
 
 proto::ApplyRequest make_region_manifest(const RunContext& context);
 
-/// Returns the request that carries out the move_address or replace_vms fault at `fault_index`,
-/// given that the earlier faults have been applied.
+/// Returns the request that carries out the move_address, replace_vms or migrate_vms fault at
+/// `fault_index`, given that the earlier faults have been applied.
 proto::ApplyRequest make_fault_manifest(const RunContext& context, std::size_t fault_index);
 
 }  // namespace blocknat::sim

@@ -40,6 +40,9 @@ Result<RunContext> make_run_context(RunSettings settings) {
     scenario.settings->set_direct_egress(settings.egress == "direct");
   }
   BLOCKNAT_ASSIGN_OR_RETURN(plan, make_plan(std::move(scenario)));
+  if (!plan.migrating_vms.empty() && settings.packet_path != PacketPath::Datagram) {
+    return make_error("migrate_vms requires the datagram packet path");
+  }
   if (settings.nat != NatKind::Blocknat) {
     BLOCKNAT_RETURN_IF_ERROR(adapt_plan_to_peer(settings, plan));
   }

@@ -56,6 +56,7 @@ void check_cluster(const Plan& plan, const RunResults& results, Failures& failur
   check_maximum("max_reply_gap", expected.max_reply_gap,
                 results.traffic.reply_gap_ms.maximum * 1ms);
   check_maximum("max_convergence", expected.max_convergence, results.tables.max_convergence);
+  check_maximum("max_migration", expected.max_migration, results.max_migration);
   check_minimum("min_connections_per_second", expected.min_connections_per_second,
                 compute_connection_rate(plan, results));
   check_minimum("min_live_connections", expected.min_live_connections,

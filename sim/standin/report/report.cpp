@@ -144,6 +144,7 @@ json::object make_report(const Plan& plan, const RunResults& results) {
       {"violation_examples", json::value_from(violations.examples)},
       {"max_reply_gap_ms", traffic.reply_gap_ms.maximum},
       {"convergence_ms", to_milliseconds(results.tables.max_convergence)},
+      {"migration_ms", to_milliseconds(results.max_migration)},
       {"classes", encode_by_class(plan, traffic.classes, encode_connections)},
       {"total", encode_connections(total)},
       {"warmup", encode_connections(sum_classes(traffic.warmup_classes))},

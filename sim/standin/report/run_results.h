@@ -72,6 +72,7 @@ struct TableObservations {
 struct RunResults {
   TrafficStatistics traffic;
   TableObservations tables;
+  Duration max_migration{};
   UsageByKind usage;
   std::uint64_t peak_live_connections = 0;
   std::string packet_path;

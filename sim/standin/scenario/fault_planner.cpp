@@ -5,6 +5,8 @@
 #include <numeric>
 #include <set>
 
+#include "sim/standin/scenario/migration_planner.h"
+
 namespace blocknat::sim {
 namespace {
 
@@ -41,6 +43,8 @@ class FaultPlanner {
       BLOCKNAT_RETURN_IF_ERROR(plan_moves(fault));
     } else if (definition.action == FaultAction::ReplaceVms) {
       BLOCKNAT_RETURN_IF_ERROR(plan_replacements(fault));
+    } else if (definition.action == FaultAction::MigrateVms) {
+      BLOCKNAT_RETURN_IF_ERROR(select_migrating_vms(fault));
     } else {
       BLOCKNAT_RETURN_IF_ERROR(plan_node_fault(fault));
     }
@@ -181,6 +185,44 @@ class FaultPlanner {
     return {};
   }
 
+  /// Some probe VMs migrate too, so that `max_reply_gap` covers the moves.
+  Status select_migrating_vms(PlannedFault& fault) {
+    const Fault& definition = fault.definition;
+    const std::uint32_t first_probe = plan_.first_vm_by_group.back();
+    Indexes initial_vms;
+    if (definition.empties_hosts) {
+      // The VMs of an earlier migration are not on their planned hosts.
+      if (std::ranges::any_of(plan_.faults,
+                              [](const auto& other) { return !other.migrations.empty(); })) {
+        return make_error("{}: migrate_vms with target must be the first migration",
+                          definition.location);
+      }
+      BLOCKNAT_ASSIGN_OR_RETURN(hosts,
+                                draw_targets(definition, make_range(0, plan_.scenario.host_count)));
+      fault.targets = hosts;
+      move_probes_to_hosts(hosts);
+      std::ranges::sort(hosts);
+      initial_vms = make_range(0, plan_.initial_vm_count);
+      std::erase_if(initial_vms, [&](std::uint32_t vm) {
+        return !std::ranges::binary_search(hosts, plan_.vms[current_vms_[vm]].host);
+      });
+    } else {
+      BLOCKNAT_ASSIGN_OR_RETURN(
+          vms, draw_targets(definition,
+                            make_range(plan_.first_vm_by_group[definition.group_index],
+                                       plan_.scenario.groups[definition.group_index].vm_count)));
+      // The last probes are never placed on the targets of other faults.
+      const auto probe_count =
+          std::min<std::uint32_t>(vms.size(), (plan_.initial_vm_count - first_probe) / 4);
+      initial_vms = make_range(plan_.initial_vm_count - probe_count, probe_count);
+      initial_vms.insert(initial_vms.end(), vms.begin(), vms.end());
+    }
+    for (const std::uint32_t vm : initial_vms) {
+      fault.migrations.push_back({.vm = current_vms_[vm]});
+    }
+    return {};
+  }
+
   Plan& plan_;
   Random& random_;
   std::vector<std::uint16_t> gateway_by_address_;
@@ -204,7 +246,7 @@ Status plan_faults(Plan& plan, Random& random) {
   for (PlannedVm& vm : plan.vms) {
     vm.has_faults = vm.deletion_tick != kNever || !plan.outages_by_host[vm.host].empty();
   }
-  return {};
+  return plan_migrations(plan);
 }
 
 }  // namespace blocknat::sim

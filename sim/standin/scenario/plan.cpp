@@ -1,6 +1,7 @@
 #include "sim/standin/scenario/plan.h"
 
 #include <algorithm>
+#include <set>
 
 namespace blocknat::sim {
 namespace {
@@ -18,8 +19,23 @@ bool has_move(const Plan& plan, Tick last_tick, Predicate predicate) {
 
 }  // namespace
 
+const std::vector<HostOutage>& Plan::get_outages(std::uint32_t vm) const {
+  const auto migrating = migrating_vms.find(vm);
+  return migrating != migrating_vms.end() ? migrating->second.outages
+                                          : outages_by_host[vms[vm].host];
+}
+
+std::vector<std::uint32_t> Plan::list_hosts(std::uint32_t vm) const {
+  const auto migrating = migrating_vms.find(vm);
+  if (migrating == migrating_vms.end()) {
+    return {vms[vm].host};
+  }
+  const std::set hosts(migrating->second.hosts.begin(), migrating->second.hosts.end());
+  return {hosts.begin(), hosts.end()};
+}
+
 Tick Plan::get_resume_tick(std::uint32_t vm, Tick tick) const {
-  for (const HostOutage& outage : outages_by_host[vms[vm].host]) {
+  for (const HostOutage& outage : get_outages(vm)) {
     if (outage.kind != OutageKind::Disconnected && overlaps_interval(outage, tick, tick)) {
       tick = outage.end_tick;
     }
@@ -29,7 +45,7 @@ Tick Plan::get_resume_tick(std::uint32_t vm, Tick tick) const {
 
 bool Plan::loses_state(std::uint32_t vm, Tick first_tick, Tick last_tick) const {
   return last_tick >= vms[vm].deletion_tick ||
-         std::ranges::any_of(outages_by_host[vms[vm].host], [&](const HostOutage& outage) {
+         std::ranges::any_of(get_outages(vm), [&](const HostOutage& outage) {
            return outage.kind == OutageKind::Killed &&
                   overlaps_interval(outage, first_tick, last_tick);
          });
@@ -37,7 +53,7 @@ bool Plan::loses_state(std::uint32_t vm, Tick first_tick, Tick last_tick) const 
 
 bool Plan::has_outage(std::uint32_t vm, Tick first_tick, Tick last_tick) const {
   return last_tick >= vms[vm].deletion_tick ||
-         std::ranges::any_of(outages_by_host[vms[vm].host], [&](const HostOutage& outage) {
+         std::ranges::any_of(get_outages(vm), [&](const HostOutage& outage) {
            return overlaps_interval(outage, first_tick, last_tick);
          });
 }

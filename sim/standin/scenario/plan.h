@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -31,12 +32,13 @@ struct PlannedGateway {
 struct alignas(16) PlannedVm {
   std::uint32_t private_address = 0;
   Tick deletion_tick = kNever;
+  /// Before any migration.
   std::uint16_t host = 0;
   std::uint16_t gateway = 0;
   /// The initial VM that this one replaces, directly or not, or its own index.
   std::uint32_t initial_vm : 21 = 0;
   std::uint32_t group_index : 10 = 0;
-  /// False if no fault stops, disconnects or deletes this VM.
+  /// False if no fault stops, disconnects, migrates or deletes this VM.
   bool has_faults : 1 = false;
 };
 
@@ -53,6 +55,11 @@ struct VmReplacement {
   std::uint32_t new_vm = 0;
 };
 
+struct VmMigration {
+  std::uint32_t vm = 0;
+  std::uint32_t host = 0;
+};
+
 /// A fault with its targets drawn.
 struct PlannedFault {
   Fault definition;
@@ -63,6 +70,7 @@ struct PlannedFault {
   std::vector<std::uint32_t> targets;
   std::vector<AddressMove> moves;
   std::vector<VmReplacement> replacements;
+  std::vector<VmMigration> migrations;
 };
 
 enum class OutageKind : std::uint8_t { Killed, Paused, Disconnected };
@@ -71,6 +79,13 @@ struct HostOutage {
   OutageKind kind = OutageKind::Killed;
   Tick start_tick = 0;
   Tick end_tick = 0;
+};
+
+/// What differs from its first host for a VM that migrates.
+struct MigratingVm {
+  /// In the order of its visits.
+  std::vector<std::uint32_t> hosts;
+  std::vector<HostOutage> outages;
 };
 
 /// Everything that is drawn from a scenario's seed. Every process derives the same plan.
@@ -86,6 +101,7 @@ struct Plan {
   /// Sorted by start.
   std::vector<PlannedFault> faults;
   std::vector<std::vector<HostOutage>> outages_by_host;
+  std::map<std::uint32_t, MigratingVm> migrating_vms;
 
   Duration get_end_time() const { return scenario.warmup + scenario.duration; }
   std::uint32_t get_probe_group_index() const { return scenario.groups.size() - 1; }
@@ -93,6 +109,9 @@ struct Plan {
     return first_vm_by_group[traffic_class.group_index] + traffic_class.first_vm;
   }
 
+  const std::vector<HostOutage>& get_outages(std::uint32_t vm) const;
+  /// Returns the hosts on which `vm` ever runs, each once.
+  std::vector<std::uint32_t> list_hosts(std::uint32_t vm) const;
   /// Returns the first tick at or after `tick` at which `vm` runs, or kNever.
   Tick get_resume_tick(std::uint32_t vm, Tick tick) const;
   /// Returns true if `vm` is deleted, or its host is killed, within [first_tick, last_tick].

@@ -90,7 +90,8 @@ enum class FaultAction : std::uint8_t {
   DropPackets,
   Throttle,
   MoveAddress,
-  ReplaceVms
+  ReplaceVms,
+  MigrateVms
 };
 enum class FaultTarget : std::uint8_t { Controller, Leader, Border, Host };
 enum class PeerKind : std::uint8_t { Controller, Border, Host, Router };
@@ -117,11 +118,16 @@ struct Fault {
   /// `tenants` or `from_tenants`.
   std::uint32_t group_index = 0;
   std::uint32_t destination_group_index = 0;
+  /// MigrateVms: `count` counts hosts, all of whose VMs leave.
+  bool empties_hosts = false;
+  /// MigrateVms: how long before the switch the moves are announced. nullopt: they are not.
+  std::optional<Duration> announcement_lead_time;
 };
 
 struct ClusterExpectations {
   Duration max_reply_gap = 2s;
   Duration max_convergence = 10s;
+  Duration max_migration = 10s;
   double min_connections_per_second = 0;
   std::uint64_t min_live_connections = 0;
   std::uint64_t min_lease_count = 0;

@@ -234,6 +234,9 @@ void check_fault_keys(const ConfigNode& node, FaultAction action) {
     keys.insert(keys.end(), {"from_tenants", "to_tenants"});
   } else if (action == FaultAction::ReplaceVms) {
     keys.emplace_back("tenants");
+  } else if (action == FaultAction::MigrateVms) {
+    keys.insert(keys.end(),
+                {node.find("target") != nullptr ? "target" : "tenants", "announce_before"});
   } else {
     keys.insert(keys.end(), {"target", "indexes", "with_class", "for"});
   }
@@ -304,7 +307,7 @@ Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::
   const ConfigNode& action = node.at("action");
   fault.action = static_cast<FaultAction>(
       action.as_choice({"kill", "crash", "pause", "partition", "drop_updates", "drop_packets",
-                        "throttle", "move_address", "replace_vms"}));
+                        "throttle", "move_address", "replace_vms", "migrate_vms"}));
   fault.description = action.as_string();
   check_fault_keys(node, fault.action);
   fault.start = decode_duration(node.at("at"));
@@ -318,11 +321,14 @@ Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::
   if (fault.action == FaultAction::MoveAddress) {
     fault.group_index = decode_reference(scenario.groups, node.at("from_tenants"));
     fault.destination_group_index = decode_reference(scenario.groups, node.at("to_tenants"));
-  } else if (fault.action == FaultAction::ReplaceVms) {
+  } else if (fault.action == FaultAction::MigrateVms && node.find("target") != nullptr) {
+    fault.empties_hosts = node.at("target").as_choice({"host"}) == 0;
+  } else if (fault.action == FaultAction::ReplaceVms || fault.action == FaultAction::MigrateVms) {
     fault.group_index = decode_reference(scenario.groups, node.at("tenants"));
   } else {
     decode_node_fault(node, scenario, fault);
   }
+  fault.announcement_lead_time = read_duration(node, "announce_before");
   return fault;
 }
 
@@ -337,12 +343,13 @@ ClassExpectations decode_class_expectations(const ConfigNode& node) {
 }
 
 ClusterExpectations decode_cluster_expectations(const ConfigNode& node) {
-  node.check_keys({"max_reply_gap", "max_convergence", "min_connections_per_second",
-                   "min_live_connections", "min_lease_count"});
+  node.check_keys({"max_reply_gap", "max_convergence", "max_migration",
+                   "min_connections_per_second", "min_live_connections", "min_lease_count"});
   const ClusterExpectations defaults;
   return {
       .max_reply_gap = read_duration(node, "max_reply_gap").value_or(defaults.max_reply_gap),
       .max_convergence = read_duration(node, "max_convergence").value_or(defaults.max_convergence),
+      .max_migration = read_duration(node, "max_migration").value_or(defaults.max_migration),
       .min_connections_per_second =
           read_number(node, "min_connections_per_second", kMaxRate).value_or(0),
       .min_live_connections = read_integer(node, "min_live_connections", 0, 0, UINT32_MAX),

@@ -38,6 +38,11 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
+bool have_common_host(const Plan& plan, std::uint32_t first_vm, std::uint32_t second_vm) {
+  const std::vector<std::uint32_t> hosts = plan.list_hosts(first_vm);
+  return std::ranges::find_first_of(hosts, plan.list_hosts(second_vm)) != hosts.end();
+}
+
 }  // namespace
 
 double estimate_binding_count(const Plan& plan) {
@@ -249,14 +254,17 @@ std::size_t BindingChecker::get_block_index(const Packet& packet) const {
 void BindingChecker::check_block_use(const Packet& packet, Tick current_tick) {
   BlockUse& use = block_uses_[get_block_index(packet)];
   const std::uint32_t host = plan_.vms[packet.tag.vm].host;
-  if (use.host != host && current_tick + clock_tolerance_ < use.release_tick) {
+  const std::uint32_t previous_host = plan_.vms[use.vm].host;
+  // A block follows a VM that migrates, and may pass to another VM of either host.
+  if (previous_host != host && current_tick + clock_tolerance_ < use.release_tick &&
+      !have_common_host(plan_, use.vm, packet.tag.vm)) {
     statistics_.violations.add_violation(&ViolationCounts::early_reuse, current_tick, [&] {
       return fmt::format(
           "{}, sent from host={} at {} ms, uses a block that host={} must hold until {} ms",
-          describe_packet(packet), host, packet.tag.observation, use.host, use.release_tick);
+          describe_packet(packet), host, packet.tag.observation, previous_host, use.release_tick);
     });
   }
-  use = {host, packet.tag.observation + get_timeouts(packet.tag.vm).reuse_delay};
+  use = {packet.tag.vm, packet.tag.observation + get_timeouts(packet.tag.vm).reuse_delay};
 }
 
 void BindingChecker::update_binding(Binding& binding, const Packet& packet) const {

@@ -78,9 +78,9 @@ class BindingChecker {
     std::uint32_t block_size;
   };
 
-  /// The host that last opened a flow in a block, and the end of that flow's reuse delay.
+  /// The VM that last opened a flow in a block, and the end of that flow's reuse delay.
   struct BlockUse {
-    std::uint32_t host;
+    std::uint32_t vm;
     Tick release_tick;
   };
 

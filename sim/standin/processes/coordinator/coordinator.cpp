@@ -49,6 +49,7 @@ class Coordinator {
       return faults.is_busy();
     }));
     results_.failures = faults.list_missed_faults();
+    results_.max_migration = faults.get_max_migration();
     monitor.request_final_audit();
     BLOCKNAT_RETURN_IF_ERROR(poll_until([&] { return monitor.is_finished(); }));
     results_.tables = monitor.get_observations();

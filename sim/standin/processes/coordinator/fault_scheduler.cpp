@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "io/clock.h"
+#include "sim/standin/processes/coordinator/announcements.h"
 #include "sim/standin/processes/manifests.h"
 
 namespace blocknat::sim {
@@ -10,9 +11,11 @@ namespace {
 
 /// New VMs start when their agents have them, or after this long.
 constexpr Duration kAttachTimeout = 1s;
+constexpr Duration kMigrationTimeout = 60s;
 
 bool changes_resources(const Fault& fault) {
-  return fault.action == FaultAction::MoveAddress || fault.action == FaultAction::ReplaceVms;
+  return fault.action == FaultAction::MoveAddress || fault.action == FaultAction::ReplaceVms ||
+         fault.action == FaultAction::MigrateVms;
 }
 
 bool makes_unavailable(const Fault& fault) {
@@ -36,8 +39,7 @@ void FaultScheduler::advance_time(Duration run_time) {
   const Tick tick = to_ticks(run_time);
   const auto& faults = context_.plan.faults;
   bool is_api_in_use = false;
-  for (std::uint32_t index = 0; index < faults.size() && faults[index].start_tick <= tick;
-       ++index) {
+  for (std::uint32_t index = 0; index < faults.size(); ++index) {
     const Entry& entry = entries_[index];
     if (entry.phase == Phase::Ended) {
       continue;
@@ -46,7 +48,7 @@ void FaultScheduler::advance_time(Duration run_time) {
     const bool has_changed =
         changes_resources(faults[index].definition)
             ? !std::exchange(is_api_in_use, true) && advance_resource_fault(index, tick)
-            : advance_node_fault(index, tick);
+            : faults[index].start_tick <= tick && advance_node_fault(index, tick);
     if (has_changed) {
       fmt::print(stderr, "{:6.1f}s fault {}: {} {}\n",
                  to_seconds(run_time - context_.plan.scenario.warmup),
@@ -92,14 +94,43 @@ bool FaultScheduler::advance_node_fault(std::uint32_t index, Tick tick) {
   return true;
 }
 
+/// Returns true once every migration of the fault is announced.
+bool FaultScheduler::advance_announcement(std::uint32_t index) {
+  Entry& entry = entries_[index];
+  if (!entry.announcement.valid()) {
+    entry.announcement = std::async(std::launch::async, announce_migrations, std::cref(context_),
+                                    std::cref(context_.plan.faults[index]));
+  }
+  if (entry.announcement.wait_for(0s) != std::future_status::ready) {
+    return false;
+  }
+  const Status status = entry.announcement.get();
+  if (!status) {
+    entry.error = status.error().message;
+    entry.announcement = {};
+  }
+  return status.has_value();
+}
+
 /// Returns true if the fault's phase has changed.
 bool FaultScheduler::advance_resource_fault(std::uint32_t index, Tick tick) {
+  const PlannedFault& fault = context_.plan.faults[index];
+  const std::optional<Duration>& lead_time = fault.definition.announcement_lead_time;
+  if (tick + to_ticks(lead_time.value_or(0s)) < fault.start_tick ||
+      (lead_time && !advance_announcement(index)) || tick < fault.start_tick) {
+    return false;
+  }
   if (!request_.valid()) {
     if (tick < to_ticks(context_.plan.get_end_time()) && monitor_.find_leader()) {
-      request_ = std::async(std::launch::async, [this, index] {
-        const bool adds_vms = !context_.plan.faults[index].replacements.empty();
-        return api_client_.apply(make_fault_manifest(context_, index),
-                                 adds_vms ? kAttachTimeout : 0s);
+      if (!fault.migrations.empty() && !entries_[index].migration_start_time) {
+        entries_[index].migration_start_time = get_monotonic_time();
+        participants_.send_command({.type = CommandType::StartFault, .fault_index = index},
+                                   ParticipantKind::VmWorker);
+      }
+      const Duration attach_timeout = fault.replacements.empty() ? 0s : kAttachTimeout;
+      const Duration wait = fault.migrations.empty() ? attach_timeout : kMigrationTimeout;
+      request_ = std::async(std::launch::async, [this, index, wait] {
+        return api_client_.apply(make_fault_manifest(context_, index), wait);
       });
     }
     return false;
@@ -112,6 +143,9 @@ bool FaultScheduler::advance_resource_fault(std::uint32_t index, Tick tick) {
     return false;
   }
   entries_[index].phase = Phase::Ended;
+  if (const auto& start_time = entries_[index].migration_start_time) {
+    max_migration_ = std::max(max_migration_, get_monotonic_time() - *start_time);
+  }
   participants_.send_command({.type = CommandType::EndFault, .fault_index = index},
                              ParticipantKind::VmWorker);
   return true;

@@ -26,6 +26,8 @@ class FaultScheduler {
 
   /// Returns a sentence for each fault that has not taken place.
   std::vector<std::string> list_missed_faults() const;
+  /// Returns the longest time from the start of a migration until its `apply --wait` returned.
+  Duration get_max_migration() const { return max_migration_; }
 
  private:
   enum class Phase : std::uint8_t { Waiting, Active, Ended };
@@ -34,10 +36,13 @@ class FaultScheduler {
     Phase phase = Phase::Waiting;
     std::vector<std::uint32_t> targets;
     Tick end_tick = kNever;
+    std::shared_future<Status> announcement;
+    std::optional<MonotonicTime> migration_start_time;
     std::string error = "no controller was the leader";
   };
 
   bool advance_node_fault(std::uint32_t index, Tick tick);
+  bool advance_announcement(std::uint32_t index);
   bool advance_resource_fault(std::uint32_t index, Tick tick);
   void publish_fault_state();
 
@@ -47,6 +52,7 @@ class FaultScheduler {
   api::ApiClient& api_client_;
   std::vector<Entry> entries_;
   std::future<Result<boost::json::value>> request_;
+  Duration max_migration_{};
 };
 
 }  // namespace blocknat::sim

@@ -9,19 +9,23 @@ namespace {
 class DatagramPorts final : public GuestPorts {
  public:
   DatagramPorts(const RunContext& context, std::unique_ptr<DatagramSocket> socket)
-      : plan_(context.plan), socket_(std::move(socket)) {
+      : socket_(std::move(socket)) {
     for (const std::uint32_t agent : context.layout.agent_by_host) {
       link_endpoint_by_host_.push_back(context.layout.agents[agent].get_link_endpoint());
+    }
+    for (const PlannedVm& vm : context.plan.vms) {
+      host_by_vm_.push_back(vm.host);
     }
   }
 
   int get_descriptor() const override { return socket_->get_descriptor(); }
   void flush_packets() override { bundler_.flush(); }
+  void migrate_vm(std::uint32_t vm, std::uint32_t host) override { host_by_vm_[vm] = host; }
 
   void send_packet(const Packet& packet) override {
     const std::uint32_t vm = packet.tag.vm;
-    encode_packet(packet, link::append_packet(bundler_, link_endpoint_by_host_[plan_.vms[vm].host],
-                                              vm, get_encoded_size(packet)));
+    encode_packet(packet, link::append_packet(bundler_, link_endpoint_by_host_[host_by_vm_[vm]], vm,
+                                              get_encoded_size(packet)));
   }
 
   bool receive_packets(Receiver& receiver) override {
@@ -36,10 +40,10 @@ class DatagramPorts final : public GuestPorts {
   }
 
  private:
-  const Plan& plan_;
   std::unique_ptr<DatagramSocket> socket_;
   Bundler bundler_{*socket_};
   std::vector<Endpoint> link_endpoint_by_host_;
+  std::vector<std::uint16_t> host_by_vm_;
 };
 
 }  // namespace

@@ -24,6 +24,8 @@ class GuestPorts : public PacketSink {
   virtual bool receive_packets(Receiver& receiver) = 0;
   /// Sends the packets that send_packet has queued.
   virtual void flush_packets() = 0;
+  /// Sends the later packets of `vm` to `host`. Only plans for the datagram path have migrations.
+  virtual void migrate_vm(std::uint32_t /*vm*/, std::uint32_t /*host*/) {}
   /// Returns the CPU time, since the previous call, that the calling thread spent on work that a
   /// hypervisor does for a real guest.
   virtual Duration take_hypervisor_time() { return {}; }

@@ -77,6 +77,10 @@ class VmWorker final : public TrafficWorker, private PacketSink, private GuestPo
   void handle_command(const Command& command) override {
     if (command.type == CommandType::EndFault) {
       endpoints_.start_replacement_vms(command.fault_index);
+    } else if (command.type == CommandType::StartFault) {
+      for (const VmMigration& migration : context_.plan.faults.at(command.fault_index).migrations) {
+        ports_->migrate_vm(migration.vm, migration.host);
+      }
     }
   }
 
