@@ -38,12 +38,14 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - The planner gave one ID to two attachments, because an announced one did not raise the counter.
 - A guest behind a switch that left for 1.2 s lost its flows at once: it still counted as present, so as its own successor.
 - An alias marked its address as reachable. Where the router loops no probes, that stopped the address's hold clock for good.
+- A VM that was unfrozen kept its withdrawn aliases open until its next evaluation, so the packets that had waited for the transfer opened flows that were then reset.
+  `emptied-hosts.yaml` found it, as 5 refusals in 6,324 connections.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open
 
 - The VM's counters in `get vms` restart. The source's last 5 s of usage stay in its `usage` file if it is powered off at once.
 - `lookup` names no VM for the lease of a host between two overlapping moves, if the second was declared before the first transfer.
-- The audit has no moves, and scenarios have no `migrate_vms` fault, so emptying hosts is not measured.
+- `migrate_vms` works only on the datagram path, and the audit's moves are unannounced. No test moves a vhost-user guest.
 - The hook finds no VM that is named `NAME.HOST`.
 - A stream's long hold is lost if a move fails before the destination has reported it, as when a host dies.

@@ -64,14 +64,14 @@ class MigrationTest : public testing::Test {
     run_for(100ms);
   }
 
-  void declare_move() {
+  void declare_move(Duration duration = 100ms) {
     source.committed.mutable_config()->clear_vms();
     *destination.committed.mutable_config()->add_vms() = destination.get_move().destination();
     for (MovingHarness* host : {&source, &destination}) {
       host->get_move().set_is_declared(true);
       host->commit();
     }
-    run_for(100ms);
+    run_for(duration);
   }
 
   void transfer_block() {
@@ -137,6 +137,19 @@ TEST_F(MigrationTest, FlowContinuesThroughTheSourceAndThenOnTheTransferredLease)
   transfer_block();
 
   EXPECT_TRUE(send_reply_to_destination(request));
+}
+
+TEST_F(MigrationTest, FlowThatStartsDuringTheTransferUsesTheTransferredLease) {
+  open_flow();
+  announce_move();
+  switch_guest();
+  declare_move(10ms);
+  EXPECT_FALSE(destination.send_request(5001, kMovedVmId));
+
+  transfer_block();
+
+  ASSERT_EQ(destination.tunneled_packets.size(), 1);
+  EXPECT_EQ(destination.tunneled_packets[0].lease_id, kTransferredLeaseId);
 }
 
 TEST_F(MigrationTest, AgentWithAnotherCertificateMovesNoFlow) {

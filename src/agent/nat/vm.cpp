@@ -168,13 +168,14 @@ void Vm::set_mode(VmMode mode) {
     demand_ = {};
   }
   mode_ = mode;
+  if (!is_frozen()) {
+    // The next packet must not open a flow on a range whose lease was withdrawn meanwhile.
+    ports_.invalidate_selection();
+    evaluate_needs();
+    request_sweep();
+  }
   if (has_guest_ || mode != VmMode::Normal) {
     publish_attachment();
-  }
-  if (was_frozen && !is_frozen()) {
-    ports_.invalidate_selection();
-    request_evaluation();
-    request_sweep();
   }
 }
 
