@@ -37,6 +37,7 @@ class BorderDaemon final : private BorderOutputs {
   void send_gossip(const std::string& peer_name, const proto::GossipMessage& message) override;
   void write_state(StateWrite write) override;
   TaskRunner& get_task_runner() override { return task_runner_; }
+  void report_invalid_snapshot(const Error& error) override;
   void mirror_changes(const ClusterState& state, const StateChanges& changes) override;
   void mirror_forwarding(bool is_forwarding) override;
   void mirror_relayed_hosts(const ClusterState& state,

@@ -21,7 +21,8 @@ struct BorderOptions {
   /// Empty if the border has no BIRD.
   std::string bird_socket;
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
-  std::uint32_t fast_path_block_capacity = fastpath::BorderFastPathOptions().block_capacity;
+  /// See fastpath::select_block_capacity for the default.
+  std::optional<std::uint32_t> fast_path_block_capacity;
   std::filesystem::path pin_directory;
   fastpath::Mode xdp_mode = fastpath::BorderFastPathOptions().xdp_mode;
   bool sends_router_probes = true;

@@ -27,5 +27,17 @@ TEST_F(KernelLeaseTableTest, DigestRecoversAfterACorruptSlotWasOverwritten) {
   EXPECT_EQ(fast_path->get_leases().get_digest(), expected_digest);
 }
 
+TEST(BlockCapacityTest, FollowsTheSavedStateAndCoversALargeRegionWithoutOne) {
+  constexpr std::uint32_t kBlocksPerAddress = 1008;
+  LeaseMap leases;
+  EXPECT_GE(select_block_capacity(leases), 16'000 * kBlocksPerAddress);
+  ASSERT_TRUE(leases.assign_address(Ipv4Address(1), GatewayId(1), 64));
+  EXPECT_EQ(select_block_capacity(leases), 1U << 22U);
+  for (std::uint32_t address = 2; address <= 20'000; ++address) {
+    ASSERT_TRUE(leases.assign_address(Ipv4Address(address), GatewayId(1), 64));
+  }
+  EXPECT_EQ(select_block_capacity(leases), 30'000 * kBlocksPerAddress);
+}
+
 }  // namespace
 }  // namespace blocknat::fastpath
