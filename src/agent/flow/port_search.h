@@ -136,9 +136,9 @@ inline SearchStage get_first_stage(const Key& key, const VmState& vm) {
 /// Returns the first step of `search` from `probe` on that skips no used port, and sets
 /// `public_key` to its tuple. Returns at least kMaxProbeCount if there is none.
 [[gnu::always_inline]] inline uint32_t find_next_probe(const Context& context, const VmState& vm,
-                                                       const PortSearch& search, uint32_t probe,
+                                                       const PortSearch& search,
+                                                       KeyHash destination_hash, uint32_t probe,
                                                        Key& public_key) {
-  const KeyHash destination_hash = compute_destination_hash(context.key, vm.hash_seed);
   for (; probe < kMaxProbeCount; ++probe) {
     const uint32_t position = get_position(search, get_probe_index(context, search, probe));
     if (PortRange range; copy_range(find_range(context, vm, position), range)) {

@@ -118,20 +118,21 @@ class NewFlowPrefetcher {
     const flow::VmState& state = *view.state;
     __builtin_prefetch(lookup.bucket->private_entries);
     __builtin_prefetch(lookup.bucket->private_entries + flow::kPrivateEntriesPerLine);
-    __builtin_prefetch(
-        lookup.table +
-        flow::compute_destination_hash(key, state.hash_seed).get_bucket_index(lookup.bucket_count));
+    destination_hash_ = flow::compute_destination_hash(key, state.hash_seed);
+    __builtin_prefetch(lookup.table + destination_hash_.get_bucket_index(lookup.bucket_count));
     __builtin_prefetch(&state.connection_interval_ns);
     __builtin_prefetch(&state.live_count);
-    for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
-      __builtin_prefetch(&state.traffic[lane]);
-    }
   }
 
   void prefetch_range() {
     flow::Context context = make_context();
     const flow::VmState& state = *view_->state;
     const auto stage = static_cast<std::uint32_t>(flow::get_first_stage(key_, state));
+    if (flow::tracks_used_ports(state)) {
+      for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
+        __builtin_prefetch(&state.traffic[lane]);
+      }
+    }
     search_.window_size = 0;
     if (flow::start_search_stage(&context, &search_, stage) != 0) {
       __builtin_prefetch(flow::find_range(
@@ -180,11 +181,12 @@ class NewFlowPrefetcher {
 
   /// Returns the result of flow::find_next_probe. If that has a tuple, it prefetches and sets the
   /// tuple's `buckets`, and sets its `tag`.
-  std::uint32_t prefetch_next_tuple(std::uint32_t probe, BucketPair& buckets,
-                                    std::uint32_t& tag) const {
+  [[gnu::always_inline]] std::uint32_t prefetch_next_tuple(std::uint32_t probe, BucketPair& buckets,
+                                                           std::uint32_t& tag) const {
     const flow::Context context = make_context();
     flow::Key public_key{};
-    probe = flow::find_next_probe(context, *view_->state, search_, probe, public_key);
+    probe = flow::find_next_probe(context, *view_->state, search_, destination_hash_, probe,
+                                  public_key);
     if (probe < flow::kMaxProbeCount) {
       const flow::KeyHash hash = flow::compute_hash(public_key, view_->state->hash_seed);
       tag = hash.get_tag();
@@ -216,6 +218,7 @@ class NewFlowPrefetcher {
   const flow::TableView* view_;
   flow::Key key_;
   PortHint hint_;
+  flow::KeyHash destination_hash_;
   flow::PortSearch search_;
   /// Of the first tuple. The first bucket is null if there is none.
   BucketPair buckets_;

@@ -11,7 +11,7 @@
 namespace blocknat::nat {
 namespace {
 
-constexpr std::uint32_t kMovedBucketsPerSlice = 64;
+constexpr std::uint32_t kMovedBucketsPerSlice = 128;
 constexpr int kMaxMoveAttempts = 16;
 /// A shrink is reversed above this, shortly before add_record admits no further flow.
 constexpr std::int64_t kMaxFlowsPerBucketWhileShrinking = 10;

@@ -27,7 +27,8 @@ std::uint32_t Vm::handle_timeout() {
   if (!scheduler_.is_sweep_due()) {
     return kEvaluationCost;
   }
-  const std::uint32_t cost = std::min(tables_.get_total_bucket_count(), kSweptBucketsPerSlice);
+  const std::uint32_t cost = std::min(tables_.get_total_bucket_count(), kSweptBucketsPerSlice) *
+                             (tables_.is_moving() ? 2 : 1);
   advance_sweep();
   return kEvaluationCost + cost;
 }
