@@ -41,7 +41,7 @@ of a private table is recorded in place, through the state machine's own first c
 
 **Single writer.** Without kernel programs, the flow code makes the same stores in the same order, but no atomic operation and no second search, and it compares 16 tags at once.
 A flag in the view selects that, where a template would have doubled every signature. An earlier prototype had found atomics worth 5%; once the rest is short, sharing doubles a packet's cost.
-`KillTest` kills such a writer 200 times.
+`KillTest` kills such a writer 200 times. It fails without the recount, and if a move frees a record before it has the copy.
 
 **Sweeps.** A filter passes the records that a sweep cannot change. The others wait until the lines for their erasure have arrived. The filter alone took the timers from 7,000 to 4,300
 instructions per connection; a cheaper hash, a cache of ranges and sweeping tables of 128 records as rarely as large ones took them to 2,300.
@@ -66,7 +66,10 @@ cost a TCP or UDP flow nothing until its search fails.
 | Opening only the first port on the short path | 23% of the flows needed a second probe, and started again on the general path. |
 | `always_inline` in the BPF build too | The frame of `update_outbound_flow` grew by 32 bytes, beyond the limit of Linux 6.1. |
 | A library's hash table from lease to VM | It cannot prefetch, and cost 110 ns per reply with 150 hosts. |
-| Groups of 64 packets instead of 32 | No difference here, where the last cache holds 300 MB. They are for machines whose misses reach memory. |
+| Groups of 64 packets instead of 32 | A packet among 1M flows gains 3%, and a new flow loses 3%. Kept for machines with less than this one's 300 MB of cache. |
+| Predicting the cursor after an earlier flow of the same group, and claiming a record without loading it | No gain together, although the profile had 18% of a new flow in the misses that they were meant to remove. |
+| Prefetching a third further tuple, with its likely records | 1 to 2%. |
+| Keeping the cursor when a random probe succeeds | No gain. A flow needs 1.7 lookups because its destination's ports are nearly all in use. |
 | Sweeps every 15 s | Not taken: a stream's long hold would be reported up to 15 s late instead of 7.5 s, to save about 100 ns per connection. |
 | Expiry without sweeps | Not built. A timer wheel needs a queue that kernel programs append to, and sweeps also count each destination's tuples and each range's records. Timers are now 23% of a connection, of which erasure would remain. |
 | Compact holds | Not built. A closed connection still passes retransmissions and shifts its successor, so it needs both keys and its sequence numbers: 40 of 64 bytes. Moving it to a second array would add a miss to each close and each probe, and convert every pinned table, to save under a third of the memory. |
