@@ -56,6 +56,9 @@ TAPs open. Each is stored under the identity of the socket file and its listener
 passes one listening socket to successive guests defeats that, if it replaces a guest by one with the same MAC address while this
 process is down. The tests use a stand-in for the store, and the unit has not run under systemd.
 
+967fd65's DPDK tests failed in 3 of 12 runs, and the present ones in none of 12, at six tests on three CPUs. The cause was not proven.
+That agent had no underlay until it had opened the uplink's TAP, under the RTNL lock, which many parallel tests contend for.
+
 ## Speed
 
 [The figures](../../docs/performance/paths.md#vhost-user-guests) miss the targets of three times Open vSwitch and three times nftables. The
@@ -65,5 +68,5 @@ and 3% atomic operations.
 ## What remains
 
 - Runs on a physical NIC, in zero-copy mode, with a Linux guest under KVM, and under systemd.
-- Packed rings, and live migration, for which QEMU needs the dirty-page log.
+- Packed rings. A migration under traffic: the test's QEMU guest is idle while its memory is copied.
 - A flood that fills a DPDK ring also displaces other guests' replies.

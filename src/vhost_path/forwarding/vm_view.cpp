@@ -49,8 +49,8 @@ bool VmView::is_port_usable(std::uint64_t vm_id, std::uint32_t watch_index,
                             std::uint64_t device_id) {
   const flow::VmState& vm = *view_.state;
   if (port_version_ % 2 == 0 || flow::load_shared(port_.has_other_guest) != 0 ||
-      !flow::load_shared(vm.is_attached) || flow::load_shared(vm.vm_id) != vm_id ||
-      table_set_.bucket_count == 0 || watch_index >= fastpath::kMaxGuestWatchCount) {
+      flow::load_shared(vm.vm_id) != vm_id || table_set_.bucket_count == 0 ||
+      watch_index >= fastpath::kMaxGuestWatchCount) {
     return false;
   }
   has_egress_rules_ =

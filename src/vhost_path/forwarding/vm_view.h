@@ -21,9 +21,11 @@ class VmView final : private flow::FlowListener {
     return round_number == round_number_ && is_unchanged() ? guest_ != nullptr
                                                            : reload_port(state, round_number);
   }
-  /// Returns false if the guest or the tables may have changed since load_port (P1).
+  /// Returns false if the guest or the tables may have changed since load_port (P1), or if the
+  /// flows are frozen.
   bool is_unchanged() const {
     return flow::load_shared(port_.version) == port_version_ &&
+           flow::load_shared(view_.state->is_attached) &&
            flow::have_same_bits(flow::load_shared(view_.state->tables), table_set_) &&
            tables_[0].is_current() && tables_[1].is_current();
   }

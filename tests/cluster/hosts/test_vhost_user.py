@@ -22,6 +22,8 @@ IPXE_KERNEL = pathlib.Path("/boot/ipxe.lkrn")
 UPLINKS = ["af-xdp", "dpdk"]
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 1), reason="needs Linux 6.1")
+needs_qemu = pytest.mark.skipif(not shutil.which("qemu-system-x86_64") or not IPXE_KERNEL.exists(),
+                                reason="needs QEMU and iPXE")
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +38,23 @@ def list_thread_states(process, name_prefix=""):
     return [text.rpartition(") ")[2][0] for text in texts if f"({name_prefix}" in text]
 
 
+def start_qemu(region, directory, namespace, socket_path, *arguments):
+    """Returns a connection to its monitor."""
+    monitor, qemu_end = socket.socketpair()
+    # Under TCG, QEMU 7.2 needs vhostforce and no MSI-X vectors.
+    with qemu_end:
+        qemu = start_process(
+            namespace, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", "128", "-accel", "tcg",
+            "-object", "memory-backend-memfd,id=memory,size=128M,share=on", "-machine", "memory-backend=memory",
+            "-chardev", f"socket,id=nat,path={socket_path},server=on", "-netdev",
+            "vhost-user,id=nat,chardev=nat,vhostforce=on", "-device", "virtio-net-pci,netdev=nat,vectors=0,romfile=",
+            "-chardev", f"socket,id=monitor,fd={qemu_end.fileno()}", "-mon", "monitor",
+            "-kernel", IPXE_KERNEL, "-initrd", directory / "boot.ipxe", *arguments, pass_fds=[qemu_end.fileno()])
+    region.resources.callback(stop_process, qemu)
+    monitor.settimeout(120)
+    return region.resources.enter_context(monitor)
+
+
 def download_in_qemu(region, directory, interrupt_download):
     """A QEMU guest fetches a script, whose last line shows that all of it has arrived."""
     listener = region.cluster.create_socket("internet")
@@ -46,14 +65,7 @@ def download_in_qemu(region, directory, interrupt_download):
     (directory / "boot.ipxe").write_text(
         "#!ipxe\nset net0/ip 10.0.8.5\nset net0/netmask 255.255.255.0\nset net0/gateway 169.254.1.1\nifopen net0\n"
         f":again\nchain {url}/first || goto again\n")
-    # Under TCG, QEMU 7.2 needs vhostforce and no MSI-X vectors.
-    qemu = start_process(
-        region.host_namespace, "qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", "128", "-accel", "tcg",
-        "-object", "memory-backend-memfd,id=memory,size=128M,share=on", "-machine", "memory-backend=memory",
-        "-chardev", f"socket,id=nat,path={region.declare_vm('qemu', '10.0.8.5')},server=on", "-netdev",
-        "vhost-user,id=nat,chardev=nat,vhostforce=on", "-device", "virtio-net-pci,netdev=nat,vectors=0,romfile=",
-        "-kernel", IPXE_KERNEL, "-initrd", directory / "boot.ipxe")
-    region.resources.callback(stop_process, qemu)
+    monitor = start_qemu(region, directory, region.host_namespace, region.declare_vm("qemu", "10.0.8.5"))
 
     def accept_request(path):
         connection, (address, _) = listener.accept()
@@ -65,16 +77,16 @@ def download_in_qemu(region, directory, interrupt_download):
     page = ("#!ipxe\n" + f"# {'x' * 100}\n" * 4000 + f"imgfetch {url}/second\n").encode()
     with accept_request("/first") as connection:
         connection.sendall(b"HTTP/1.0 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(page), page[:100_000]))
-        interrupt_download()
+        interrupt_download(monitor)
         connection.sendall(page[100_000:])
     accept_request("/second").close()
 
 
-@pytest.mark.skipif(not shutil.which("qemu-system-x86_64") or not IPXE_KERNEL.exists(), reason="needs QEMU and iPXE")
+@needs_qemu
 @pytest.mark.parametrize("uplink", UPLINKS)
 def test_qemu_guest_downloads_a_file_through_restarts(create_cluster, tmp_path, uplink):
     with VhostRegion(create_cluster(), uplink) as region:
-        def restart_daemons():
+        def restart_daemons(_):
             stop_process(region.process)
             region.start_daemon()
             region.cluster.run_cli("dev", "kill", HOST)
@@ -83,6 +95,24 @@ def test_qemu_guest_downloads_a_file_through_restarts(create_cluster, tmp_path, 
         download_in_qemu(region, tmp_path, restart_daemons)
 
         assert region.count_packets("inbound") > 100
+
+
+@needs_qemu
+def test_qemu_guest_downloads_a_file_through_a_live_migration(create_cluster, tmp_path):
+    with VhostRegion(create_cluster(), "af-xdp", host_count=2) as region:
+        def migrate_guest(monitor):
+            state_path = region.directory / "state"
+            start_qemu(region, tmp_path, *region.prepare_migration("qemu", "host-1"), "-incoming", f"unix:{state_path}")
+            wait_until(state_path.exists, timeout=60)
+            region.cluster.run_cli("vm", "announce-migration", "qemu", "--host", "host-1", "--wait")
+            monitor.sendall(f"migrate unix:{state_path}\ninfo migrate\n".encode())
+            assert "completed" in next(line for line in monitor.makefile() if "Migration status" in line)
+            region.cluster.run_cli("vm", "migrate", "qemu", "--host", "host-1", "--wait")
+            monitor.sendall(b"quit\n")
+
+        download_in_qemu(region, tmp_path, migrate_guest)
+
+        wait_until(lambda: region.cluster.get_metric("host-1", "blocknat_fast_path_packets_total", direction="inbound"))
 
 
 @pytest.mark.parametrize("uplink", UPLINKS)

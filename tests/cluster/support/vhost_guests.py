@@ -146,9 +146,8 @@ class VhostRegion:
         cluster.start("--controllers=1", "--borders=1", f"--hosts={host_count}", "--underlay-mtu=1600", "-f",
                       self.directory / "region.json", *[f"--agent-argument={text}" for text in agent_arguments])
         self.host_namespace = self.resources.enter_context(cluster.open_namespace(HOST))
-        environment = pathlib.Path(f"/proc/{cluster.get_nodes()[HOST]['pid']}/environ").read_text()
         self.arguments = [f"--socket-directory={self.socket_directory}", f"--threads={thread_count}",
-                          "--pin-directory=" + re.findall("BLOCKNAT_PIN_DIRECTORY=([^\0]+)", environment)[-1]]
+                          self.get_pin_argument(HOST)]
         self.process = self.uplink_relay = None
         self.store = self.resources.enter_context(contextlib.closing(DescriptorStore(self.directory / "notify")))
         if uplink == "dpdk":
@@ -166,6 +165,21 @@ class VhostRegion:
 
     def __exit__(self, *_):
         self.resources.close()
+
+    def get_pin_argument(self, host):
+        environment = pathlib.Path(f"/proc/{self.cluster.get_nodes()[host]['pid']}/environ").read_text()
+        return "--pin-directory=" + re.findall("BLOCKNAT_PIN_DIRECTORY=([^\0]+)", environment)[-1]
+
+    def prepare_migration(self, name, host):
+        """Starts a daemon on another `host`. Returns its namespace, and the path of the VM's socket there."""
+        namespace, directory = self.resources.enter_context(self.cluster.open_namespace(host)), self.directory / host
+        directory.mkdir()
+        run_ip_commands(self.cluster, host, f"tuntap add {name} mode tap")
+        self.cluster.run_in("underlay", "ethtool", "--offload", find_switch_port(self.cluster, host), "tx", "off")
+        self.resources.callback(stop_process, start_process(
+            namespace, VHOST_PROGRAM, f"--socket-directory={directory}", "--uplink=af-xdp:eth0",
+            self.get_pin_argument(host)))
+        return namespace, directory / name
 
     def start_daemon(self):
         self.process = self.store.start_service(self.host_namespace, VHOST_PROGRAM, *self.arguments)
