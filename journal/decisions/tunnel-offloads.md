@@ -30,10 +30,14 @@ a kernel with `BPF_F_ADJ_ROOM_DECAP_L4_UDP` can decapsulate one.
 | Probe the kernel when the programs load | It covers only the flag, and needs a setting in both programs. |
 | **Call the helper with arguments that it rejects, and read which check failed** | Chosen. It changes nothing, and comes before any rewrite. If a later kernel reorders its checks, the tests of a guest's own tunnel fail. |
 
-A border on an older kernel leaves an unsplit frame to its daemon, and diverts the flow's single datagrams too, which keeps their order. Segments without DF take a
-run of IP identifications, as TCP's do, so those of a VM with under 256 ports still need the agent. QUIC sets DF.
+A border on an older kernel leaves an unsplit frame to its daemon, and diverts the flow's single datagrams too, which keeps their order.
 
-The reproducer of N262 now loses nothing, on the same host and on another.
+**Without DF.** Segments take a run of IP identifications, as TCP's do. The first version also kept TCP's condition of 256 ports, since QUIC sets DF. But Linux by default
+clears DF in a large `UDP_SEGMENT` packet, and such a loop still cost a neighbor 45% of its pings. More ports for UDP had drained the pool before (N39), so the condition is
+now only for TCP. In a VM with 64 ports, an identification can then recur after about 32 datagrams instead of 64. That matters only if a router fragments them and a fragment
+is lost, and the UDP checksum detects the splice. A packet with more segments than the VM's smallest block or slice has ports still needs the agent.
+
+The reproducer of N262 now loses nothing, on the same host and on another, with and without DF.
 
 ## Merging replies
 

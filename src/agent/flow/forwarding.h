@@ -114,7 +114,9 @@ IdentificationPlan plan_identification(const PacketAccessor auto& packet, const 
   if (count == 0) [[likely]] {
     return IdentificationPlan::Keep;
   }
-  if (count > 1 && !has_identification_run(vm, count, !can_split_segments)) {
+  // A VM gets no further ports for UDP, whose checksum detects a splice.
+  if (count > 1 && !has_identification_run(vm, count, /*allows_few_ports=*/!can_split_segments ||
+                                                          has_udp_segments(packet))) {
     return can_split_segments ? IdentificationPlan::SplitSegments
                               : IdentificationPlan::SetDontFragment;
   }

@@ -17,12 +17,13 @@ constexpr bool needs_identification(const Ipv4Header& ip) {
 }
 
 /// Returns true if `vm` has enough ports for runs of `segment_count` consecutive identifications. A
-/// run takes up to twice its length, and no value may recur within 64 packets, unless no daemon
-/// can number the segments instead.
-inline bool has_identification_run(const VmState& vm, uint32_t segment_count, bool is_daemon_dead) {
+/// run takes up to twice its length, and no value may recur within 64 packets, unless
+/// `allows_few_ports`.
+inline bool has_identification_run(const VmState& vm, uint32_t segment_count,
+                                   bool allows_few_ports) {
   constexpr uint32_t kMinPortCount = 256;
   return segment_count <= vm.min_range_size &&
-         (is_daemon_dead || load_shared(vm.tcp_port_count) >= kMinPortCount);
+         (allows_few_ports || load_shared(vm.tcp_port_count) >= kMinPortCount);
 }
 
 /// Makes `group` continue after the identifications of `previous_group`, which is in the table that

@@ -5,6 +5,8 @@ import socket
 import struct
 import time
 
+import pytest
+
 from datagram_flows import open_udp_socket
 from dev_cluster import wait_until
 from flow_region import declare_gateway, declare_vm
@@ -12,14 +14,15 @@ from tcp_pairs import SERVER_ADDRESS
 
 UDP_SEGMENT = 103
 DATAGRAM = struct.Struct("!II1192x")
-BATCH_SIZE = 10
 ROUND_COUNT = 20
 # Half of the time for which a kernel program leaves a flow to its daemon. A longer round has met a stall.
 MAX_ROUND_DURATION = 0.05
 
 
-def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region):
-    cluster = start_region([declare_gateway("shop")], [declare_vm("web", "shop")])
+# The agent splits a batch without DF that has more segments than a block has ports.
+@pytest.mark.parametrize("batch_size, block_size", [(10, 64), (20, 16)], ids=["default", "small-blocks"])
+def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region, batch_size, block_size):
+    cluster = start_region([declare_gateway("shop", block_size=block_size)], [declare_vm("web", "shop")])
     rounds, fast_rounds = [], []  # The indexes of each round's datagrams, in the order of arrival.
 
     def count_drops():
@@ -33,10 +36,10 @@ def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region):
     def run_round():
         round_number, start_time = len(rounds), time.monotonic()
         rounds.append([])
-        datagrams = [DATAGRAM.pack(round_number, index) for index in range(BATCH_SIZE + 1)]
-        client.sendmsg([b"".join(datagrams[:BATCH_SIZE])],
+        datagrams = [DATAGRAM.pack(round_number, index) for index in range(batch_size + 1)]
+        client.sendmsg([b"".join(datagrams[:batch_size])],
                        [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", DATAGRAM.size))], 0, server.getsockname())
-        client.sendto(datagrams[BATCH_SIZE], server.getsockname())
+        client.sendto(datagrams[batch_size], server.getsockname())
         with contextlib.suppress(TimeoutError):
             while len(rounds[-1]) < len(datagrams):
                 receive_datagram()
@@ -46,9 +49,9 @@ def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region):
 
     def is_each_loss_counted():
         with contextlib.suppress(TimeoutError):
-            while any(len(indexes) <= BATCH_SIZE for indexes in rounds):
+            while any(len(indexes) <= batch_size for indexes in rounds):
                 receive_datagram()
-        return sum(len(indexes) <= BATCH_SIZE for indexes in rounds) <= count_drops() - initial_drop_count
+        return sum(len(indexes) <= batch_size for indexes in rounds) <= count_drops() - initial_drop_count
 
     border_names = [name for name in cluster.get_nodes() if name.startswith("border-")]
     initial_drop_count = count_drops()
@@ -58,4 +61,4 @@ def test_single_datagram_does_not_overtake_an_offloaded_batch(start_region):
         # A daemon that has stalled discards its old packets.
         wait_until(is_each_loss_counted, description="a counted drop for each incomplete round")
 
-    assert fast_rounds == [list(range(BATCH_SIZE + 1))] * ROUND_COUNT
+    assert fast_rounds == [list(range(batch_size + 1))] * ROUND_COUNT

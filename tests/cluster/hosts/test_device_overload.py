@@ -81,6 +81,8 @@ def test_frames_that_overflow_a_vms_queue_are_counted(cluster, interface):
     segments_per_drop = 1 if interface.startswith("tap:") else 8
     initial_count = count_segments()
     flow.client.setsockopt(socket.SOL_UDP, UDP_SEGMENT, 1000)
+    if cluster.has_fast_path:
+        flow.client.setsockopt(socket.IPPROTO_IP, socket.IP_OPTIONS, b"\1" * 4)  # Only the agent handles IP options.
     flow.client.settimeout(10)
     cluster.run_cli("dev", "pause", "host-0")
     for _ in range(frame_count):

@@ -59,6 +59,7 @@ def test_overflow_of_a_tap_is_counted_after_a_reload(create_cluster):
         output = cluster.run_in("host-0", "ip", "-json", "-statistics", "link", "show", "nat0").stdout
         return json.loads(output)[0]["stats64"]["tx"]["dropped"]
 
+    flow.client.setsockopt(socket.IPPROTO_IP, socket.IP_OPTIONS, b"\1" * 4)  # Only the agent handles IP options.
     cluster.run_cli("dev", "pause", "host-0")
     initial_drop_count = get_drop_count()
     for _ in range(200):

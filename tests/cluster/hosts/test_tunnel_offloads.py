@@ -11,7 +11,7 @@ from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact
 
 pytestmark = pytest.mark.skipif(KERNEL_VERSION < (6, 1), reason="the fast path requires Linux 6.1")
 
-UDP_SEGMENT, IP_MTU_DISCOVER, IP_PMTUDISC_DO, SO_RCVBUFFORCE = 103, 10, 2, 33
+UDP_SEGMENT, IP_MTU_DISCOVER, IP_PMTUDISC_DONT, IP_PMTUDISC_DO, SO_RCVBUFFORCE = 103, 10, 0, 2, 33
 SEGMENT_SIZE_LISTS = [1350] * 45, [1200, 1200, 5], [512, 1], [20] * 30
 
 
@@ -64,6 +64,8 @@ def test_udp_segments_need_no_agent(create_cluster, border_mode):
 
     wait_until(lambda: count_daemon_packets(cluster, client, server)[0] == 0)
     count_daemon_packets(cluster, server, client)
+    client.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT)
+    wait_until(lambda: count_daemon_packets(cluster, client, server)[0] == 0, description="segments without DF")
 
     cluster.run_cli("dev", "kill", "host-0")
     for state in "on", "off":
