@@ -115,6 +115,8 @@ bool has_valid_transport_length(std::span<const std::uint8_t> segment, const Par
 }  // namespace
 
 ParseStatus parse_any_packet(std::span<const std::uint8_t> packet, ParsedPacket& parsed) {
+  // The caller need not initialize it, and may read its length after a failure too.
+  parsed = {};
   if (const ParseStatus status = parse_ipv4_header(packet, parsed); status != ParseStatus::Ok) {
     return status;
   }

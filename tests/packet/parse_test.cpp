@@ -106,5 +106,14 @@ TEST(AddressClassTest, SeparatesPublicAddressesAtPrefixBoundaries) {
   }
 }
 
+TEST(ParseTest, InvalidHeaderLeavesNoFieldOfAnEarlierPacket) {
+  ParsedPacket parsed{.total_length = 100, .is_fragment = true};
+
+  EXPECT_EQ(parse_packet(Bytes{0x45, 0}, parsed), ParseStatus::Truncated);
+
+  EXPECT_EQ(parsed.total_length, 0);
+  EXPECT_FALSE(parsed.is_fragment);
+}
+
 }  // namespace
 }  // namespace blocknat
