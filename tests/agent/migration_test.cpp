@@ -197,6 +197,19 @@ TEST_F(MigrationTest, RepliesWaitForTheGuestAlsoAfterARestart) {
   EXPECT_EQ(destination.vm_packets.size(), 1);
 }
 
+TEST_F(MigrationTest, VmThatIsSuspendedBeforeItsGuestArrivesGetsNoReply) {
+  const TunneledPacket request = open_flow();
+  move_vm(/*guest_address=*/0);
+  destination.committed.mutable_config()->mutable_vms(0)->set_suspended(true);
+  destination.commit();
+
+  send_reply_to_destination(request);
+  destination.set_guest(kGuestAddress);
+  send_reply_to_destination(request);
+
+  EXPECT_TRUE(destination.vm_packets.empty());
+}
+
 TEST_F(MigrationTest, SealedSourceSendsNoResetToTheGuest) {
   source.commit();
   std::array<std::uint8_t, 64> buffer{};

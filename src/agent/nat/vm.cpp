@@ -168,6 +168,11 @@ void Vm::set_mode(VmMode mode) {
     demand_ = {};
   }
   mode_ = mode;
+  if (was_frozen && !is_frozen() && get_state().is_suspended) {
+    // Only a sweep ends the flows, and the suspension has been reported as applied without one.
+    sweep_.start_sweep();
+    sweep_.sweep_buckets(tables_.get_total_bucket_count(), get_sweep_settings());
+  }
   if (!is_frozen()) {
     // The next packet must not open a flow on a range whose lease was withdrawn meanwhile.
     ports_.invalidate_selection();
