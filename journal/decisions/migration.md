@@ -40,6 +40,7 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - An alias marked its address as reachable. Where the router loops no probes, that stopped the address's hold clock for good.
 - A VM that was unfrozen kept its withdrawn aliases open until its next evaluation, so the packets that had waited for the transfer opened flows that were then reset.
   `emptied-hosts.yaml` found it, as 5 refusals in 6,324 connections.
+- N366, from an independent tester: a frozen VM is not swept, so a guest that arrived after its suspension received a reply. It is now swept when it is unfrozen.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open
