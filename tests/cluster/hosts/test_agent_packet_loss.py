@@ -87,6 +87,7 @@ def test_tap_of_a_paused_agent_queues_as_many_frames_as_a_socket(cluster):
             flow.client.sendmsg([bytes(50 * 1200)], [(socket.SOL_UDP, UDP_SEGMENT, struct.pack("H", 1200))], 0,
                                 flow.server.getsockname())
 
+    flow.client.setsockopt(socket.IPPROTO_IP, socket.IP_OPTIONS, b"\1" * 4)  # Only the agent handles IP options.
     cluster.run_cli("dev", "pause", "host-0")
     initial_drop_count = get_drop_count()
     send_segments(3000)
