@@ -365,12 +365,6 @@ class FaultInjector:
             ip link set sink up
             ip address replace {vm.address}/32 dev sink
             ip route replace default dev sink table default""")
-        # The development cluster replaces the guest's device. Meanwhile, its packets must be lost without an error.
-        self.cluster.run_in(vm.name, "sh", "-ec", f"""
-            ip link show sink || ip tuntap add sink mode tun
-            ip link set sink up
-            ip address replace {vm.address}/32 dev sink
-            ip route replace default dev sink table default""")
         with self.record_interval("assignment", client=self.traffic.clients[vm.name], field="host", value=vm.host):
             wait_until(lambda: self.cluster.run_cli("vm", "migrate", vm.name, "--host", vm.host, "--wait",
                                                     check=False).returncode == 0,
