@@ -32,9 +32,10 @@ and 90 for the rewrite and the counters. The measured 33 ns are 15 instructions 
 | The last row on a table that kernel programs share | 69 | | 361 | | | 228 |
 
 In the simulated region at 1/20 of its size, one run each on a busy machine, an agent spent 10.7 us per connection before the short path, 6.4 with the first
-five changes, and 5.2 with the sixth. Changes of other components landed in between. The outage clock's walk over all addresses for each batch, 1.1 us in an earlier profile, was removed first.
+five changes, 5.2 with the sixth, and 3.6 at the end. Changes of other components landed in between. The outage clock's walk over all addresses for each batch, 1.1 us in an earlier profile, was removed first.
 
 **Stages.** A batch finds each packet's VM, bucket and record in stages of 64 packets, and for a new flow its destination, range and tuple. The result is a hint: the record's key is compared again.
+A reply whose hint is wrong searches the table and returns to the short path, without loading its lease. That came last, and saved 4% per packet among 1M flows.
 
 **The short path** calls the same functions as the general one. Its file is compiled with everything inlined, so that the `Context` stays in registers. Only an established segment
 of a private table is recorded in place, through the state machine's own first case.

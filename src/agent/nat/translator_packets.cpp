@@ -132,6 +132,22 @@ template <flow::Direction PacketDirection>
   }
 }
 
+/// Searches for the record of a reply whose tag another flow has too, or whose table is moving. The
+/// general path would first load the lease, which nothing has prefetched.
+[[gnu::noinline]] bool retry_short_path(HostServices& host, Packet& packet, const Lookup& lookup) {
+  if (lookup.vm == nullptr) {
+    return false;
+  }
+  const FlowTables& tables = lookup.vm->get_tables();
+  flow::Context context{.view = &tables.get_view(), .key = make_key(kInbound, lookup.parsed)};
+  if (!flow::find_flow<kInbound>(context, tables.get_state())) {
+    return false;
+  }
+  flow::Flow* const record = flow::find_record(context, context.slot);
+  return record != lookup.flow.record &&
+         try_short_path<kInbound>(host, *lookup.vm, *record, packet, lookup.parsed);
+}
+
 bool covers_endpoint(const LeaseConfig& lease, Endpoint endpoint) {
   return endpoint.address == lease.address &&
          static_cast<std::uint16_t>(endpoint.port - lease.first_port) < lease.port_count;
@@ -235,7 +251,7 @@ void translate_inbound(std::span<Packet> packets, MonotonicTime current_time) {
         Translator& translator = *packet.translator;
         if (lookup.is_parsed() && lookup.parsed.is_fragment) [[unlikely]] {
           translate_fragment(translator.host_, translator.leases_, packet);
-        } else if (lookup.is_parsed()) {
+        } else if (lookup.is_parsed() && !retry_short_path(translator.host_, packet, lookup)) {
           translate_datagram(translator.host_, translator.leases_, packet, lookup.parsed);
         }
       });
