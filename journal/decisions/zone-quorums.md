@@ -18,6 +18,9 @@ k is the largest zone below half, or a third. It changes through the rounds, wit
 for k at half or more, where the skipped borders and one old disk start cold. The deterministic simulation gives every eighth seed five borders in
 three zones, and finds the first of those as a mutant.
 
+A wrong guess: that release 0.2.0 cannot follow a log with an unknown feature. It can, and ignores k. A reviewer, a model, found that two downgraded borders
+would renew each other, so a fence now skips more than a third only if none of them has reported an earlier release.
+
 The cost: a permit from peers needs 7 of 16 borders instead of 6.
 
 **Witnesses** keep their rule of a third. The leader spreads them instead, which needs no change on the borders. A zone with only one live host limits every zone to one

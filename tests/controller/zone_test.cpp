@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/fencing/witness_spread.h"
+#include "state/features.h"
 #include "tests/controller/test_region.h"
 
 namespace blocknat::controller {
@@ -65,6 +66,14 @@ TEST_F(ZoneTest, ZoneThatIsDeclaredWhileItIsCutOffIsNotSkipped) {
   // Its two borders still renew each other's permits.
   borders[0].is_connected = borders[1].is_connected = false;
   declare_zones("aabbc");
+  EXPECT_FALSE(completes_fence_without(2));
+}
+
+TEST_F(ZoneTest, ZoneWithADowngradedBorderIsNotSkipped) {
+  declare_zones("aabbc");
+  old_node_features = make_node_version().features() & ~to_mask(Feature::Zones);
+  old_nodes.insert(borders[1].name);
+  run_for(1s);
   EXPECT_FALSE(completes_fence_without(2));
 }
 

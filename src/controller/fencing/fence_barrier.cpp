@@ -154,8 +154,13 @@ bool FenceBarrier::advance_permit_wait(MonotonicTime current_time) {
   }
   const auto forwards_without_permit = [&](const std::string& name) {
     const BorderRecord* border = view_.borders.find_record(name);
-    return border != nullptr &&
-           !has_feature(border->report.node_version().features(), Feature::Witnesses);
+    const auto lacks_feature = [&](Feature feature) {
+      return border != nullptr && !has_feature(border->report.node_version().features(), feature);
+    };
+    // Without zones, a border renews its permit from a third of the members.
+    return lacks_feature(Feature::Witnesses) ||
+           (lacks_feature(Feature::Zones) &&
+            std::ssize(missing_borders_) > get_participants().size() / 3);
   };
   const bool can_skip_borders = is_established(witnesses_.get_marker()) && is_witnessed() &&
                                 can_skip_missing_borders() &&
