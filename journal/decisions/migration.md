@@ -48,5 +48,8 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - The VM's counters in `get vms` restart. The source's last 5 s of usage stay in its `usage` file if it is powered off at once.
 - `lookup` names no VM for the lease of a host between two overlapping moves, if the second was declared before the first transfer.
 - `migrate_vms` works only on the datagram path, and the audit's moves are unannounced. No test moves a vhost-user guest.
+- When 2,000 VMs move at once, over 1% of new connections repeat their first packet. The cause is not confirmed: probably a transfer takes longer than
+  `kMaxTransferWait`, and packets that are then relayed reach a source whose lease has ended.
+- Evaluating a VM's ports when it is unfrozen may slow such an evacuation: 400 VMs on two busy cores took 588 ms (550-611) with it and 465 ms (427-515) without.
 - The hook finds no VM that is named `NAME.HOST`.
 - A stream's long hold is lost if a move fails before the destination has reported it, as when a host dies.
