@@ -364,6 +364,7 @@ BLOCKNAT_FLOW_INLINE inline bool track_established_segment(Flow& record, const T
   (kIsOutbound ? record.vm_max_window : record.remote_max_window) = sender.max_window;
   record.control.time_ms = refresh_control(record.control, time_ms).time_ms;
   record.control.flags = connection.flags;
+  ++record.control.version;
   return true;
 }
 

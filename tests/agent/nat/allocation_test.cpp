@@ -30,6 +30,8 @@ TEST_F(AllocationTest, UsesEveryLeasedPortOnceForEachDestination) {
 
 TEST_F(AllocationTest, GrowingTableStaysDenseAndRefusesNoFlow) {
   constexpr std::size_t kFlowsPerServer = 50;
+  is_store_shared = false;
+  reset_translator();
   grant_blocks(1);
   deny_grants();
   for (std::uint32_t server_count = 1; server_count <= 1000; ++server_count) {

@@ -25,6 +25,27 @@ TEST_F(RestartTest, KeepsFlowsAndCounters) {
   EXPECT_TRUE(send_datagram(vm, 2));
 }
 
+// A migration exports a record again only if its control word has changed.
+TEST_F(RestartTest, EverySegmentOfOneMillisecondChangesTheControlWord) {
+  grant_blocks(1);
+  Connection connection = open_connection({vm});
+  const auto load_version = [&] {
+    const flow::TableView view{.state = store->find_state(vm),
+                               .tables = {store->find_table(vm, 0), store->find_table(vm, 1)}};
+    flow::Context context{.view = &view,
+                          .key = {kClient.address.get_value(), kServer.address.get_value(),
+                                  kClient.port, kServer.port, IpProtocol::Tcp}};
+    EXPECT_TRUE(flow::find_flow<flow::Direction::Outbound>(context, *view.state));
+    return context.flow.control.version;
+  };
+  const std::uint16_t version = load_version();
+
+  ASSERT_TRUE(send_from_client(connection, kTcpAck, 100));
+  ASSERT_TRUE(send_from_server(connection, kTcpAck, 100));
+
+  EXPECT_EQ(load_version(), version + 2);
+}
+
 TEST_F(RestartTest, RecountsWhatAKilledAgentHasMiscounted) {
   for (const int error : {3, -3}) {
     for (const std::size_t flow_count : {0, 3, 5}) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <map>
 #include <memory>
 #include <optional>
@@ -68,7 +69,8 @@ struct Connection {
 /// A translator with one gateway and one VM, and no lease.
 class TranslatorTest : public testing::Test {
  protected:
-  explicit TranslatorTest(bool is_shared = false) : is_store_shared(is_shared) {
+  explicit TranslatorTest(bool is_shared = std::getenv("BLOCKNAT_TEST_SHARED_TABLES") != nullptr)
+      : is_store_shared(is_shared) {
     reset_translator();
   }
 
