@@ -14,6 +14,7 @@ constexpr double kTargetBacklogFraction = 0.1;
 /// Each consecutive saturated sample lowers the limit by one more step, up to the maximum.
 constexpr double kDecreaseStep = 0.05;
 constexpr double kMaxDecrease = 0.5;
+constexpr double kMaxLightDecrease = 0.2;
 /// After a larger decrease, one sample is skipped, because it cannot show the effect yet.
 constexpr double kMinSlowDecrease = 0.14;
 /// An overload that has outlasted the grace period starts at this step.
@@ -38,7 +39,7 @@ void FlowRateController::record_sample(const Pressure& pressure, const FlowLoad&
   load_ = {std::max(load.highest_flow_rate, kLoadMemory * load_.highest_flow_rate),
            load.total_flow_rate + kLoadMemory * load_.total_flow_rate,
            load.packet_rate + kLoadMemory * load_.packet_rate};
-  const bool would_refusals_help = load_.highest_flow_rate > kMinLimit / 2 &&
+  const bool would_refusals_help = load_.highest_flow_rate > kMinLimit &&
                                    load_.total_flow_rate * kMaxPacketsPerFlow >= load_.packet_rate;
   const bool is_draining = pressure.is_draining && pressure.loss_fraction <= kMaxDrainingLoss;
   if (limit_ == 0) {
@@ -73,8 +74,8 @@ void FlowRateController::record_sample(const Pressure& pressure, const FlowLoad&
 
 void FlowRateController::lower_limit(double fraction) {
   awaits_effect_ = fraction >= kMinSlowDecrease;
-  limit_ = std::max(kMinLimit, std::min(limit_, load_.highest_flow_rate) *
-                                   (1 - std::min(fraction, kMaxDecrease)));
+  const double lowest_limit = std::clamp(limit_ * (1 - kMaxLightDecrease), kMinLimit, kLightFlowRate);
+  limit_ = std::max(lowest_limit, std::min(limit_, load_.highest_flow_rate) * (1 - std::min(fraction, kMaxDecrease)));
 }
 
 void FlowRateController::raise_limit(MonotonicTime current_time) {

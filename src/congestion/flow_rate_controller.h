@@ -20,7 +20,9 @@ struct FlowLoad {
 class FlowRateController {
  public:
   /// No overload refuses a VM that opens fewer flows per second.
-  static constexpr double kMinLimit = 16;
+  static constexpr double kMinLimit = 1;
+  /// Below this the limit falls slowly, so that only an overload by many light VMs takes it there.
+  static constexpr double kLightFlowRate = 16;
   /// With more packets for each new flow, the load is bulk traffic or a flood, which refusals would
   /// not relieve.
   static constexpr double kMaxPacketsPerFlow = 64;

@@ -79,7 +79,7 @@ TEST_F(AdmissionControlTest, LimitOfASilentBorderExpires) {
   congest_borders();
   send_limit(harness.tunneled_packets.back().border, 1);
 
-  EXPECT_NEAR(offer_flows(1s), congestion::FlowRateController::kMinLimit, 6);
+  EXPECT_NEAR(offer_flows(1s), 1, 2);
   offer_flows(congestion::kSampleInterval);
   EXPECT_EQ(offer_flows(100ms), 100U);
 }

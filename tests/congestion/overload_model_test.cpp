@@ -104,6 +104,16 @@ TEST_F(OverloadModelTest, RefusesOnlyTheExcessOfTheHeavyVms) {
   }
 }
 
+TEST_F(OverloadModelTest, LimitsAnOverloadByManyLightVms) {
+  flow_capacity = 1000;
+  std::vector<double> rates(300, 10);
+  rates[0] = 0.5;
+  run_reader(rates, 3s);
+  const Outcome outcome = run_reader(rates, 10s);
+  EXPECT_EQ(outcome.refused_rates[0], 0);
+  EXPECT_NEAR(outcome.admitted_rate, 950, 50);
+}
+
 TEST_F(OverloadModelTest, SparesABusyVmBesideAFlood) {
   const std::vector<double> rates{1000, 40'000};
   EXPECT_EQ(run_reader(rates, 20s).refused_rates[0], 0);

@@ -9,14 +9,16 @@ namespace {
 /// A device's reader takes this many frames per turn, so a full batch stands for a backlog.
 constexpr std::size_t kFullBatchSize = 64;
 
-/// The flows that a VM may open at once. One that keeps reaching the limit gets few, because its
-/// bursts would refill the queue.
-constexpr double kMinLightBurstFlowCount = 16;
-constexpr double kMaxLightBurstFlowCount = 64;
-constexpr double kHeavyBurstFlowCount = 4;
+/// A VM is heavy for this long after a refusal.
 constexpr Duration kRefusalMemory = 2s;
 /// A VM is also heavy if its mean rate exceeds half of the limit by this much.
 constexpr double kLightFlowRate = 8;
+
+/// Returns the flows that a VM may save up. One that keeps reaching the limit gets few, because its
+/// bursts would refill the queue.
+double compute_burst_flow_count(double limit, bool is_heavy) {
+  return is_heavy ? std::min(limit / 4, 4.0) : std::clamp(limit / 4, std::min(limit, 16.0), 64.0);
+}
 
 bool was_refused(const flow::VmState& state, std::uint64_t time_ns) {
   return flow::load_shared(state.last_refusal_reason) == flow::RefusalReason::Overloaded &&
@@ -165,9 +167,7 @@ void AdmissionControl::publish_limits(MonotonicTime current_time) {
     const double interval_ns = 1e9 / *limit;
     flow::store_shared(limits.overload_interval_ns, interval_ns);
     flow::store_shared(limits.overload_burst_ns,
-                       interval_ns * (is_heavy ? kHeavyBurstFlowCount
-                                               : std::clamp(*limit / 4, kMinLightBurstFlowCount,
-                                                            kMaxLightBurstFlowCount)));
+                       interval_ns * compute_burst_flow_count(*limit, is_heavy));
     flow::store_shared(limits.overload_end_ns, time_ns + kLimitLifetime.count());
   });
 }
