@@ -54,6 +54,8 @@ The reasons for the design, including what failed. A file describes the system a
 - [Reload by execve](decisions/agent-handover.md): the kernel guarantees one process per incarnation.
 - [Probing borders](decisions/agent-border-probes.md): the probe rate follows traffic, so an idle agent stays idle.
 - [Inbound floods](decisions/inbound-floods.md): the kernel drops a flooded address's packets before the tunnel socket.
+- [Admission control](decisions/admission-control.md): each node judges its own queues, and one limit per VM refuses the heaviest first.
+- [Sharing an uplink](decisions/bandwidth-sharing.md): one token bucket serves a fixed limit and a fair share.
 - [Direct egress](decisions/direct-egress.md): a short permit from the borders replaces their outbound lease check.
 
 ### Borders

@@ -74,8 +74,10 @@ void FlowRateController::record_sample(const Pressure& pressure, const FlowLoad&
 
 void FlowRateController::lower_limit(double fraction) {
   awaits_effect_ = fraction >= kMinSlowDecrease;
-  const double lowest_limit = std::clamp(limit_ * (1 - kMaxLightDecrease), kMinLimit, kLightFlowRate);
-  limit_ = std::max(lowest_limit, std::min(limit_, load_.highest_flow_rate) * (1 - std::min(fraction, kMaxDecrease)));
+  const double lowest_limit =
+      std::clamp(limit_ * (1 - kMaxLightDecrease), kMinLimit, kLightFlowRate);
+  limit_ = std::max(lowest_limit, std::min(limit_, load_.highest_flow_rate) *
+                                      (1 - std::min(fraction, kMaxDecrease)));
 }
 
 void FlowRateController::raise_limit(MonotonicTime current_time) {
