@@ -41,6 +41,8 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - A VM that was unfrozen kept its withdrawn aliases open until its next evaluation, so the packets that had waited for the transfer opened flows that were then reset.
   `emptied-hosts.yaml` found it, as 5 refusals in 6,324 connections.
 - N366, from an independent tester: a frozen VM is not swept, so a guest that arrived after its suspension received a reply. It is now swept when it is unfrozen.
+- A review found four more. R1: a second move resized a table that the first was rebinding; it has no test. R2: the final pass missed a segment that left the control word
+  unchanged. R3: all long holds were in one message, which could exceed 4 MiB. R4: holds outside the sealed blocks were imported.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open
@@ -51,5 +53,6 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - When 2,000 VMs move at once, over 1% of new connections repeat their first packet. The cause is not confirmed: probably a transfer takes longer than
   `kMaxTransferWait`, and packets that are then relayed reach a source whose lease has ended.
 - Evaluating a VM's ports when it is unfrozen may slow such an evacuation: 400 VMs on two busy cores took 588 ms (550-611) with it and 465 ms (427-515) without.
+- The fuzzer sends only one slice, and no `CopyStatus`.
 - The hook finds no VM that is named `NAME.HOST`.
 - A stream's long hold is lost if a move fails before the destination has reported it, as when a host dies.

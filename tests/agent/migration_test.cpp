@@ -4,6 +4,7 @@
 
 #include "agent/flow/tracked_words.h"
 #include "agent/migration/flow_record.h"
+#include "agent/migration/table_exporter.h"
 #include "agent/nat/vm.h"
 #include "packet/build.h"
 #include "state/long_hold_ledger.h"
@@ -16,6 +17,14 @@ constexpr LeaseId kTransferredLeaseId{9};
 constexpr std::uint64_t kOtherGuestAddress = kGuestAddress + 1;
 /// From the last packet of a UDP flow to the end of its hold.
 constexpr Duration kTupleLifetime = kUdpTimeout + kReuseDelay;
+
+LongHold make_hold(std::uint16_t port, std::uint16_t remote_port) {
+  return {.group_endpoint = {kPublicAddress, port},
+          .port_bits = 1,
+          .protocol = static_cast<std::uint8_t>(IpProtocol::Udp),
+          .remote = {kServer.address, remote_port},
+          .end_time = 600s};
+}
 
 class MigrationTest : public testing::Test {
  protected:
@@ -41,7 +50,9 @@ class MigrationTest : public testing::Test {
            {std::pair(&source, &destination), std::pair(&destination, &source)}) {
         sender->advance_time(step);
         for (proto::MigrationMessage& message : std::exchange(sender->peer_messages, {})) {
+          edit_message(message);
           sealed_lease_count += message.slice().leases_size();
+          max_hold_count = std::max(max_hold_count, message.slice().long_holds_size());
           receiver->core->handle_peer_message(sender_name, message, receiver->current_time);
         }
       }
@@ -51,6 +62,18 @@ class MigrationTest : public testing::Test {
   TunneledPacket open_flow() {
     source.commit();
     return source.send_request(5000).value_or(TunneledPacket());
+  }
+
+  /// Gives the destination another VM, with the ports from 1152.
+  void add_neighbor() {
+    proto::HostConfig& config = *destination.committed.mutable_config();
+    proto::Vm& neighbor = *config.add_vms() = config.vms(0);
+    neighbor.set_attachment_id(kVmId.get_value() - 1);
+    neighbor.set_address(kVmAddress.get_value() + 1);
+    neighbor.set_interface("vnet1");
+    destination.add_lease(2);
+    destination.committed.mutable_leases(0)->set_vm_ids(0, neighbor.attachment_id());
+    destination.commit();
   }
 
   void announce_move() {
@@ -106,6 +129,12 @@ class MigrationTest : public testing::Test {
   int count_moved_records() {
     return get_vm(destination, kMovedVmId).get_tables().get_state().record_count;
   }
+  bool is_held_on_destination(std::uint16_t port, std::uint16_t remote_port) {
+    return destination.get_host().get_translator().get_long_holds().is_tuple_held(
+        {kPublicAddress.get_value(), kServer.address.get_value(), port, remote_port,
+         IpProtocol::Udp},
+        nat::kAnyOtherGuest);
+  }
   bool is_in_probation() {
     return destination.get_host()
         .get_translator()
@@ -117,6 +146,9 @@ class MigrationTest : public testing::Test {
   MovingHarness destination;
   std::string sender_name = "peer";
   int sealed_lease_count = 0;
+  /// Of one slice.
+  int max_hold_count = 0;
+  std::function<void(proto::MigrationMessage&)> edit_message = [](proto::MigrationMessage&) {};
 };
 
 TEST_F(MigrationTest, FlowContinuesThroughTheSourceAndThenOnTheTransferredLease) {
@@ -256,14 +288,7 @@ TEST_F(MigrationTest, LostGuestsFlowsReachNoSuccessorAndEndWithoutAMove) {
 
 TEST_F(MigrationTest, SilenceOnTheSourceDoesNotCountTowardAHold) {
   // A neighbor's lease makes the destination count the public address as reachable all along.
-  proto::HostConfig& config = *destination.committed.mutable_config();
-  proto::Vm& neighbor = *config.add_vms() = config.vms(0);
-  neighbor.set_attachment_id(kVmId.get_value() - 1);
-  neighbor.set_address(kVmAddress.get_value() + 1);
-  neighbor.set_interface("vnet1");
-  destination.add_lease(2);
-  destination.committed.mutable_leases(0)->set_vm_ids(0, neighbor.attachment_id());
-  destination.commit();
+  add_neighbor();
   open_flow();
   run_for(kTupleLifetime - 2s);
 
@@ -327,6 +352,63 @@ TEST_F(MigrationTest, LongHoldsMoveAndKeepTheirOwner) {
 
   EXPECT_FALSE(holds.is_tuple_held(
       key, nat::get_hold_owner(get_vm(destination, kMovedVmId).get_tables().get_state())));
+}
+
+TEST_F(MigrationTest, ManyLongHoldsMoveInSeveralSlices) {
+  constexpr int kLeaseCount = 300, kHoldsPerLease = 20;
+  proto::GatewayConfig& gateway = *source.committed.mutable_config()->mutable_gateways(0);
+  gateway.set_floor_ports_per_vm(64 * kLeaseCount);
+  gateway.mutable_gateway()->set_min_ports_per_vm(64 * kLeaseCount);
+  for (int lease_id = 2; lease_id <= kLeaseCount; ++lease_id) {
+    source.add_lease(lease_id);
+    proto::Lease& lease = *source.committed.mutable_leases(lease_id - 1);
+    for (int index = 0; index < kHoldsPerLease; ++index) {
+      append_long_hold(make_hold(lease.first_port(), 1000 + index), 0s,
+                       *lease.mutable_long_holds());
+    }
+  }
+  source.commit();
+
+  announce_move();
+  switch_guest();
+
+  EXPECT_EQ(max_hold_count, migration::kMaxHoldsPerSlice);
+  for (int lease_id = 2; lease_id <= kLeaseCount; ++lease_id) {
+    EXPECT_TRUE(is_held_on_destination(1024 + 64 * lease_id, 1000));
+  }
+}
+
+TEST_F(MigrationTest, LongHoldOutsideTheSealedBlocksIsIgnored) {
+  edit_message = [](proto::MigrationMessage& message) {
+    if (message.slice().is_final()) {
+      for (const std::uint16_t port : {1088, 1152}) {
+        append_long_hold(make_hold(port, 443), 0s, *message.mutable_slice()->mutable_long_holds());
+      }
+    }
+  };
+  add_neighbor();
+  open_flow();
+
+  announce_move();
+  switch_guest();
+
+  EXPECT_TRUE(is_held_on_destination(1088, 443));
+  EXPECT_FALSE(is_held_on_destination(1152, 443));
+}
+
+TEST_F(MigrationTest, ExporterNoticesASegmentThatLeavesTheControlWordUnchanged) {
+  open_flow();
+  const nat::FlowTables& tables = get_vm(source, kVmId).get_tables();
+  migration::TableExporter exporter(tables);
+  std::string records;
+  ASSERT_TRUE(exporter.export_slice(tables, records));
+
+  for (flow::Bucket& bucket : tables.get_current_buckets()) {
+    nat::visit_used_records(bucket, [&](std::uint32_t index) { ++bucket.flows[index].remote_end; });
+  }
+  exporter.export_slice(tables, records);
+
+  EXPECT_EQ(records.size(), 2 * sizeof(migration::FlowRecord));
 }
 
 TEST_F(MigrationTest, SharedBlockIsNotSealed) {

@@ -19,6 +19,25 @@ bool overlaps_lease(const proto::SealedLease& sealed, const nat::LeaseConfig& le
          sealed.first_port() < std::uint32_t{lease.first_port} + lease.port_count;
 }
 
+/// Returns the long holds of `slice`, restricted to the ports of its leases.
+std::vector<LongHold> decode_sealed_holds(const proto::FlowSlice& slice) {
+  std::map<Endpoint, std::uint64_t> port_bits_by_group;
+  for (const proto::SealedLease& lease : slice.leases()) {
+    const Endpoint first = get_first_endpoint(lease);
+    for (std::uint32_t offset = 0; offset < lease.port_count(); offset += LongHold::kGroupSize) {
+      const Endpoint endpoint{first.address, static_cast<std::uint16_t>(first.port + offset)};
+      port_bits_by_group[LongHold::get_group_endpoint(endpoint)] |=
+          LongHold::make_port_bits(first.port, lease.port_count());
+    }
+  }
+  std::vector<LongHold> holds = decode_valid_holds(slice.long_holds());
+  for (LongHold& hold : holds) {
+    hold.port_bits &= port_bits_by_group[hold.group_endpoint];
+  }
+  std::erase_if(holds, [](const LongHold& hold) { return hold.port_bits == 0; });
+  return holds;
+}
+
 }  // namespace
 
 Arrival::Arrival(Services& services, State state, MonotonicTime current_time)
@@ -270,7 +289,7 @@ void Arrival::accept_final_slice(const nat::Vm& vm, proto::FlowSlice& slice,
   nat::LongHoldTable& long_holds = translator.get_long_holds();
   long_holds.set_successor(slice.hold_owner(), nat::get_hold_owner(vm.get_tables().get_state()));
   // The transfer of their blocks reports them.
-  translator.import_long_holds(decode_valid_holds(slice.long_holds()), current_time);
+  translator.import_long_holds(decode_sealed_holds(slice), current_time);
   state_.set_guest_address(slice.guest_address());
   enter_phase(State::BORROWING);
   add_aliases(current_time);

@@ -200,6 +200,7 @@ void Departure::start_copy(const nat::FlowTables& tables, MonotonicTime current_
   // The clock orders the copies of an agent's successive processes.
   copy_id_ = std::max<std::uint64_t>(copy_id_ + 1, current_time.time_since_epoch().count());
   sequence_ = 0;
+  unsent_holds_.reset();
   unacknowledged_slices_.clear();
 }
 
@@ -214,8 +215,8 @@ void Departure::export_slice(MonotonicTime current_time) {
   nat::FlowTables& tables = vm->get_tables();
   export_time_ = current_time + nat::kSliceInterval;
   if (tables.is_moving()) {
-    // A VM that is not frozen moves its flows by itself.
-    if (!vm->is_frozen() || tables.move_flows()) {
+    // Any other VM moves its flows by itself, and not while its own arrival scans the table.
+    if (vm->get_mode() != nat::VmMode::Sealed || tables.move_flows()) {
       export_time_ = current_time + 1ms;
     }
     return;
@@ -226,11 +227,13 @@ void Departure::export_slice(MonotonicTime current_time) {
   pass_start_time_ = pass_start_time_.value_or(current_time);
   proto::MigrationMessage message = make_message();
   proto::FlowSlice& slice = *message.mutable_slice();
-  const bool is_pass_complete = exporter_->export_slice(tables, *slice.mutable_records());
+  const bool is_pass_complete =
+      unsent_holds_ || exporter_->export_slice(tables, *slice.mutable_records());
   const std::size_t record_count = slice.records().size() / sizeof(FlowRecord);
   pass_record_count_ += record_count;
-  if (is_pass_complete) {
-    has_sent_final_slice_ = is_sealed_;
+  if (is_pass_complete && is_sealed_) {
+    has_sent_final_slice_ = export_long_holds(slice, current_time);
+  } else if (is_pass_complete) {
     const Duration interval =
         compute_pass_interval(std::exchange(pass_record_count_, 0),
                               current_time - std::exchange(pass_end_time_, current_time));
@@ -238,7 +241,7 @@ void Departure::export_slice(MonotonicTime current_time) {
     pass_start_time_.reset();
   }
   // The first slice lets the destination create its table.
-  if (slice.records().empty() && !has_sent_final_slice_ && sequence_ != 0) {
+  if (slice.records().empty() && !unsent_holds_ && sequence_ != 0) {
     return;
   }
   slice.set_copy_id(copy_id_);
@@ -246,7 +249,7 @@ void Departure::export_slice(MonotonicTime current_time) {
   slice.set_slot_count(exporter_->get_slot_count());
   slice.set_record_format_version(kRecordFormatVersion);
   if (has_sent_final_slice_) {
-    finish_slice(*vm, slice, current_time);
+    finish_slice(*vm, slice);
   }
   services_.counters.sent_records += record_count;
   if (unacknowledged_slices_.empty()) {
@@ -256,18 +259,28 @@ void Departure::export_slice(MonotonicTime current_time) {
                               unacknowledged_slices_.emplace_back(std::move(message)));
 }
 
-void Departure::finish_slice(const nat::Vm& vm, proto::FlowSlice& slice,
-                             MonotonicTime current_time) const {
+void Departure::finish_slice(const nat::Vm& vm, proto::FlowSlice& slice) const {
   slice.set_is_final(true);
   *slice.mutable_leases() = state_.leases();
   slice.set_hold_owner(nat::get_hold_owner(vm.get_tables().get_state()));
-  // A hold that the table lacks yet still has its record.
-  for (const proto::SealedLease& lease : state_.leases()) {
-    services_.translator.get_long_holds().get_holds().visit_holds(
-        get_first_endpoint(lease), lease.port_count(), [&](const LongHold& hold) {
-          append_long_hold(hold, current_time.time_since_epoch(), *slice.mutable_long_holds());
-        });
+}
+
+/// Adds the next long holds of the sealed leases to `slice`. Returns true if none is left.
+bool Departure::export_long_holds(proto::FlowSlice& slice, MonotonicTime current_time) {
+  if (!unsent_holds_) {
+    LongHoldMessages& holds = unsent_holds_.emplace();
+    // A hold that the table lacks yet still has its record.
+    for (const proto::SealedLease& lease : state_.leases()) {
+      services_.translator.get_long_holds().get_holds().visit_holds(
+          get_first_endpoint(lease), lease.port_count(), [&](const LongHold& hold) {
+            append_long_hold(hold, current_time.time_since_epoch(), holds);
+          });
+    }
   }
+  while (!unsent_holds_->empty() && slice.long_holds_size() < kMaxHoldsPerSlice) {
+    slice.mutable_long_holds()->AddAllocated(unsent_holds_->ReleaseLast());
+  }
+  return unsent_holds_->empty();
 }
 
 proto::MigrationMessage Departure::make_message() const {

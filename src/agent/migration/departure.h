@@ -7,6 +7,7 @@
 #include "agent/migration/relay_retention.h"
 #include "agent/migration/services.h"
 #include "agent/migration/table_exporter.h"
+#include "state/long_hold_ledger.h"
 
 namespace blocknat::migration {
 
@@ -60,7 +61,8 @@ class Departure {
   void resume_seal(MonotonicTime current_time);
 
  private:
-  void finish_slice(const nat::Vm& vm, proto::FlowSlice& slice, MonotonicTime current_time) const;
+  void finish_slice(const nat::Vm& vm, proto::FlowSlice& slice) const;
+  bool export_long_holds(proto::FlowSlice& slice, MonotonicTime current_time);
   void start_copy(const nat::FlowTables& tables, MonotonicTime current_time);
   void export_slice(MonotonicTime current_time);
   proto::MigrationMessage make_message() const;
@@ -89,6 +91,8 @@ class Departure {
   std::optional<TableExporter> exporter_;
   std::uint64_t copy_id_ = 0;
   std::uint64_t sequence_ = 0;
+  /// Present from the end of the final pass.
+  std::optional<LongHoldMessages> unsent_holds_;
   bool has_sent_final_slice_ = false;
   std::deque<proto::MigrationMessage> unacknowledged_slices_;
   MonotonicTime progress_time_;

@@ -75,5 +75,7 @@ Endpoint get_first_endpoint(const auto& lease) {
 
 /// The slices that may be unacknowledged.
 inline constexpr std::size_t kSliceWindow = 16;
+/// About 200 KB, far below the limit of a session's messages.
+inline constexpr int kMaxHoldsPerSlice = 4096;
 
 }  // namespace blocknat::migration

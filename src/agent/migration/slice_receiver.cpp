@@ -10,6 +10,7 @@ namespace blocknat::migration {
 namespace {
 
 constexpr std::size_t kMaxSliceBytes = 1 << 20;
+constexpr int kMaxHoldCount = 1 << 20;
 
 bool is_valid_lease(const proto::SealedLease& lease) {
   return std::has_single_bit(lease.port_count()) && lease.port_count() <= kMaxBlockSize &&
@@ -52,6 +53,13 @@ Result<std::optional<proto::FlowSlice>> SliceReceiver::apply_slice(nat::Vm& vm,
     importer_.emplace(move_id_, slot_count);
   }
   proto::FlowSlice slice = std::move(slices_.extract(++sequence_).mapped());
+  long_holds_.MergeFrom(slice.long_holds());
+  if (long_holds_.size() > kMaxHoldCount) {
+    return make_error("the source sent more than {} long holds", kMaxHoldCount);
+  }
+  if (slice.is_final()) {
+    slice.mutable_long_holds()->Swap(&long_holds_);
+  }
   const std::size_t lost_count = importer_->get_lost_count();
   counters.received_records += importer_->import_records(vm.get_tables(), slice.records());
   counters.lost_records += importer_->get_lost_count() - lost_count;

@@ -5,6 +5,7 @@
 
 #include "agent/migration/services.h"
 #include "agent/migration/table_importer.h"
+#include "state/long_hold_ledger.h"
 
 namespace blocknat::migration {
 
@@ -18,6 +19,7 @@ class SliceReceiver {
   Status add_slice(proto::FlowSlice slice);
   bool has_next_slice() const { return slices_.contains(sequence_ + 1); }
   /// Requires has_next_slice. Returns that slice, or nothing while the table is being created.
+  /// The final slice has the long holds of all slices.
   Result<std::optional<proto::FlowSlice>> apply_slice(nat::Vm& vm, MigrationCounters& counters);
 
   std::uint64_t get_copy_id() const { return copy_id_; }
@@ -30,6 +32,8 @@ class SliceReceiver {
   /// By sequence.
   std::map<std::uint64_t, proto::FlowSlice> slices_;
   std::optional<TableImporter> importer_;
+  /// Of the slices so far.
+  LongHoldMessages long_holds_;
 };
 
 }  // namespace blocknat::migration

@@ -12,16 +12,22 @@ namespace {
 constexpr std::uint32_t kMaxBucketsPerSlice = 1024;
 constexpr std::size_t kMaxBytesPerSlice = 1024 * sizeof(FlowRecord);
 
-/// Every change of a flow changes its control word, or its lease if the VM's previous move ends.
-/// The tuple tells two flows of one slot apart.
+/// Every change of a flow changes its control word, its lease if the VM's previous move ends, or
+/// the words that track_established_segment writes. The tuple tells two flows of one slot apart.
 std::uint64_t compute_digest(const flow::Flow& flow) {
   constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
   const std::uint64_t tuple = std::uint64_t{flow.remote_address ^ flow.public_address} << 32 |
                               std::uint32_t{flow.remote_port} << 16 | flow.public_port;
-  return flow.control.state == flow::FlowState::Free
-             ? 0
-             : std::bit_cast<std::uint64_t>(flow.control) ^
-                   (tuple * kMultiplier + flow.lease_id) * kMultiplier;
+  if (flow.control.state == flow::FlowState::Free) {
+    return 0;
+  }
+  std::uint64_t digest = tuple * kMultiplier + flow.lease_id;
+  for (const std::uint32_t word :
+       {flow.vm_end, flow.vm_acknowledgment, flow.remote_end, flow.remote_acknowledgment,
+        std::uint32_t{flow.vm_max_window} << 16 | flow.remote_max_window}) {
+    digest = digest * kMultiplier + word;
+  }
+  return std::bit_cast<std::uint64_t>(flow.control) ^ digest * kMultiplier;
 }
 
 }  // namespace

@@ -177,7 +177,7 @@ bool TableRebinder::rebind_slice(const nat::FlowTables& tables, const Leases& le
       }
     });
   }
-  return next_bucket_ == tables.get_total_bucket_count();
+  return next_bucket_ >= tables.get_total_bucket_count();
 }
 
 }  // namespace blocknat::migration
