@@ -151,6 +151,7 @@ def test_vm_counters_are_exact_across_restarts(cluster, fast_path_mode):
     wait_until(lambda: cluster.run_cli("diagnose", "vm", "web", "-o", "json", check=False).stdout.count("live_flows"))
     wait_until_healthy(cluster)
     if fast_path_mode == "off":
+        wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_vm_paths") == 2, description="two attached VMs")
         exchange_datagrams()
 
     # Each flow has an empty first datagram of 28 bytes, and 100 of 100 bytes in each direction.

@@ -234,6 +234,9 @@ def test_clone_of_a_guest_without_a_label_is_refused(cluster, create_guest):
     guest = create_guest("veth7", FIRST_MAC_ADDRESS)
     declare_guest(cluster, None, "veth7")
     flow = guest.open_flow()
+    # The development cluster creates a device that is missing when it first sees the VM.
+    declare_vm(cluster, "later", "10.0.0.10", "port1")
+    wait_for_guest(cluster, "later")
 
     run_ip_commands(cluster, "host-0", "link delete veth7")
     clone = create_guest("veth7", FIRST_MAC_ADDRESS)
