@@ -365,7 +365,9 @@ class FaultInjector:
             ip link set sink up
             ip address replace {vm.address}/32 dev sink
             ip route replace default dev sink table default""")
-        with self.record_interval("assignment", client=self.traffic.clients[vm.name], field="host", value=vm.host):
+        client = self.traffic.clients[vm.name]
+        self.event_log.append("live_migration", client=client, host=vm.host, time=time.time())
+        with self.record_interval("assignment", client=client, field="host", value=vm.host):
             wait_until(lambda: self.cluster.run_cli("vm", "migrate", vm.name, "--host", vm.host, "--wait",
                                                     check=False).returncode == 0,
                        RECOVERY_TIMEOUT, f"the migration of {vm.name}")

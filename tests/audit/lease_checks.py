@@ -161,10 +161,10 @@ def has_same_owner(record, lease, successor, time):
 
 
 def is_transfer(record, lease, successor, time):
-    """Whether `successor`, read before `time`, follows the VM of `lease` to another host."""
+    """Whether `successor`, read before `time`, follows the VM of `lease` in a live migration."""
     return successor[1:4] == lease[1:4] and successor.owners == lease.owners and any(
-        event.field == "host" and event.value == successor.host != lease.host and event.start < time
-        and str([record.clients[event.client].vm]) == lease.owners for event in record.get_events("assignment"))
+        event.host == successor.host != lease.host and event.time < time
+        and str([record.clients[event.client].vm]) == lease.owners for event in record.get_events("live_migration"))
 
 
 def find_lease_ends(record):

@@ -283,6 +283,7 @@ TEST_F(BindingCheckerTest, ResetFromTheNatEndsAHandshakeButNoConnection) {
   reset.kind = PacketKind::Rejection;
   reset.tcp_flags = kRst;
   send_from_port(5000, 100, kSyn, FlowTag::kOpening);
+  reset.sequence += 1;
   checker.check_packet(reset, 101);
   send_from_port(5001, 102, kSyn, FlowTag::kOpening);
   send_from_port(5001, 103, kAck);
@@ -290,6 +291,10 @@ TEST_F(BindingCheckerTest, ResetFromTheNatEndsAHandshakeButNoConnection) {
   checker.check_packet(reset, 104);
   send_from_port(5002, 105, kSyn, FlowTag::kOpening);
   EXPECT_EQ(violations, ViolationCounts{.double_bound = 1});
+  reset.sequence += 1;  // Of another connection.
+  checker.check_packet(reset, 106);
+  send_from_port(5003, 107, kSyn, FlowTag::kOpening);
+  EXPECT_EQ(violations, ViolationCounts{.double_bound = 2});
 }
 
 TEST_F(BindingCheckerTest, DelayedSynOfAnEndedFlowTakesNoTupleButALaterSegmentDoes) {

@@ -7,5 +7,5 @@ The cause is inferred from those counts, since pauses of the border and CPU star
 exhausted the budget of `CollisionDetector`, which then assumes a collision. The agent moved each SYN to another port, reset the server's end, and gave
 the tuple to the VM's next SYN. No two live flows shared it.
 
-The checker now treats such a reset like one of the VM: it ends a handshake, but no established connection
+The checker now treats such a reset like one of the VM: it ends the handshake whose SYN it follows in sequence, but no established connection
 (`ResetFromTheNatEndsAHandshakeButNoConnection`).

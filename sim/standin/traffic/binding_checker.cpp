@@ -141,7 +141,8 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
 void BindingChecker::record_rejection(const Packet& packet) {
   Binding* const binding =
       (packet.tcp_flags & kRst) != 0 ? bindings_.find_entry(make_tuple_key(packet)) : nullptr;
-  if (binding != nullptr && binding->state == BindingState::Opening) {
+  if (binding != nullptr && binding->state == BindingState::Opening &&
+      packet.sequence == binding->sequence + 1) {
     binding->state = BindingState::Retrying;
     binding->expiry_tick = binding->send_tick + get_timeouts(binding->vm).reuse_delay + 1;
   }
