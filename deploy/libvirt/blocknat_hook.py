@@ -488,7 +488,8 @@ class HostReconciler:
             with self.log_failure(f"guest={guest.name}"):
                 if current:
                     self.declarations.apply_vm(guest, current["name"], current)
-                else:
+                # A guest that has migrated since its state was read must not get its VM back.
+                elif query_state(guest.uuid) == guest.state:
                     self.declarations.create_vm(guest)
         return not stale_vms and not outdated_vms and not self.migrations.is_pending
 

@@ -43,6 +43,7 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - N366, from an independent tester: a frozen VM is not swept, so a guest that arrived after its suspension received a reply. It is now swept when it is unfrozen.
 - A review found four more. R1: a second move resized a table that the first was rebinding; it has no test. R2: the final pass missed a segment that left the control word
   unchanged. R3: all long holds were in one message, which could exceed 4 MiB. R4: holds outside the sealed blocks were imported.
+- Q2, from a second review: a switchover during the source hook's scan made it declare the VM again. It now reads the guest's state again first.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open

@@ -5,6 +5,7 @@ import fcntl
 import select
 import shutil
 import socket
+import time
 import uuid
 
 import pytest
@@ -22,7 +23,8 @@ echo "$1" >> calls
 case "$1" in
   list) ls domains ;;
   domstate) cat "domains/$4/state" ;;
-  dumpxml) cat "domains/$3/xml" ;;
+  dumpxml) cat "domains/$3/xml" || exit
+    if [ -e stall ]; then mv stall stalled; while [ -e stalled ]; do sleep 0.05; done; fi ;;
   domjobinfo) cat job 2>/dev/null || : ;;
   event) touch events; exec tail --pid=$PPID -n0 -s0.05 -f events ;;
 esac
@@ -194,15 +196,16 @@ def test_declaration_follows_guest_through_migration_and_shutdown(start_hypervis
     source.run_hook(guest, "release")
     destination.set_state(guest, "running (migrated)")
     guest.assert_uses_own_gateway(cluster)
-    assert get_hosts(cluster) == {"web": "host-1"}
+    # After an announcement, the guest is served before it is declared.
+    wait_until(lambda: get_hosts(cluster) == {"web": "host-1"})
 
     destination.destroy_guest(guest)
     destination.run_hook(guest, "release")
     wait_until(lambda: get_hosts(cluster) == {})
 
 
-@pytest.mark.parametrize("is_completed", [True, False], ids=["completed", "aborted"])
-def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create_guest, is_completed):
+@pytest.mark.parametrize("outcome", ["completed", "completed-during-scan", "aborted"])
+def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create_guest, outcome):
     def get_status():
         return cluster.get_json("get", "vms", "web")["status"]
 
@@ -211,7 +214,8 @@ def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create
             events.write("event 'migration-iteration' for domain 'web': iteration: '1'\n")
         return get_status()["allows_migration"]
 
-    cluster, source, destination = start_hypervisors()
+    is_completed, is_scan_stalled = outcome != "aborted", outcome == "completed-during-scan"
+    cluster, source, destination = start_hypervisors(role="orchestrator" if is_scan_stalled else "hypervisor")
     guest = create_guest("web", "shop")
     source.start_guest(guest, "vnet0")
     flow = guest.assert_uses_own_gateway(cluster)
@@ -226,6 +230,9 @@ def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create
     destination.set_state(guest, "paused (migrating)")
     destination.run_hook(guest, "started")
     wait_until(lambda: [move["phase"] for move in get_status()["moves"]] == ["announced"])
+    if is_scan_stalled:
+        (source.directory / "stall").touch()
+        wait_until((source.directory / "stalled").exists)
     if is_completed:
         source.destroy_guest(guest, source_nics)
         source.run_hook(guest, "release")
@@ -234,6 +241,12 @@ def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create
     else:
         destination.destroy_guest(guest)
         (source.directory / "job").unlink()
+    if is_scan_stalled:
+        wait_until(lambda: get_hosts(cluster) == {"web": "host-1"})
+        attachment_id = get_status()["attachment_id"]
+        (source.directory / "stalled").unlink()
+        time.sleep(1.5)  # The source finishes the scan in which its guest was still running.
+        assert get_status()["attachment_id"] == attachment_id
 
     wait_until(lambda: not (status := get_status())["moves"] and not status["allows_migration"])
     assert get_hosts(cluster) == {"web": "host-1" if is_completed else "host-0"}
