@@ -17,7 +17,7 @@ class LinkSampler {
 
   /// Called about every congestion::kSampleInterval. `packet_count` is the total of all packet
   /// paths, and `list_addresses` returns this border's addresses on the underlay and the uplinks.
-  void check_traffic(std::uint64_t packet_count,
+  void check_traffic(std::uint64_t packet_count, std::size_t border_count,
                      const std::function<std::vector<Ipv4Address>()>& list_addresses,
                      MonotonicTime current_time);
 
@@ -27,6 +27,7 @@ class LinkSampler {
   EventLoop& loop_;
   FlowRateLimits& limits_;
   std::uint64_t packet_count_ = 0;
+  std::size_t border_count_ = 1;
   MonotonicTime next_sample_time_;
   std::array<congestion::UplinkPressure, 2> pressures_;
   /// Belongs to `worker_`.

@@ -175,6 +175,25 @@ def test_full_link_refuses_only_the_busy_vm_and_is_named(cluster, node, risk):
     wait_until(lambda: cluster.get_metric("host-0", "blocknat_agent_flow_rate_limit") == 0)
 
 
+def test_bulk_transfer_that_fills_a_borders_link_causes_no_refusal(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    declare_vm(cluster, "bulk", "10.0.0.1", "port0")
+    declare_vm(cluster, "other", "10.0.0.2", "port1")
+    bulk_flow, other_socket = UdpFlow.open(cluster, "bulk"), UdpFlow.open(cluster, "other").client
+    bulk_flow.client.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 16 << 20)
+    cluster.run_in("border-0", *"tc qdisc add dev uplink root tbf rate 16mbit burst 32kb limit 128kb".split())
+
+    for server_port in range(2000, 2300):
+        other_socket.sendto(b"request", (SERVER_ADDRESS, server_port))
+        for _ in range(40):
+            bulk_flow.client.sendto(bytes(1400), bulk_flow.server.getsockname())
+        time.sleep(0.01)
+
+    qdiscs = json.loads(cluster.run_in("border-0", *"tc -json -stats qdisc show dev uplink".split()).stdout)
+    assert any(qdisc["drops"] for qdisc in qdiscs), "the link was not full"
+    assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") == 0
+
+
 def test_shaped_class_of_other_traffic_causes_no_refusal(create_cluster):
     cluster = start_region(create_cluster(), "on")
     declare_vm(cluster, "busy", "10.0.0.2", "port0")
