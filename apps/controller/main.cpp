@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
@@ -11,13 +14,25 @@
 #include "base/default_ports.h"
 #include "io/clock.h"
 #include "io/daemon/service_notifier.h"
+#include "io/file_descriptor.h"
 
 namespace blocknat::controller {
 namespace {
 
+/// Each time Linux grows the descriptor table of a process with threads, every thread that opens a
+/// descriptor waits for an RCU grace period. In a reconnect storm, that would happen eight times.
+void reserve_descriptor_table() {
+  constexpr rlim_t kDescriptorCount = 32768;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  const auto last_descriptor = static_cast<int>(std::min(limit.rlim_cur, kDescriptorCount) - 1);
+  const FileDescriptor duplicate(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
 Status run_controller(const ControllerDaemonOptions& options) {
   const MonotonicTime start_time = get_monotonic_time();
   BLOCKNAT_ASSIGN_OR_RETURN(initial_tls, initialize_daemon(options.daemon));
+  reserve_descriptor_table();
   if (const Status status = renew_expired_certificates(initial_tls, options); !status) {
     spdlog::warn("the expired certificates were not renewed: {}", status.error().message);
   }

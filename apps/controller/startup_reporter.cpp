@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kReportingPeriod = 30s;
-constexpr std::size_t kMaxHostsPerCheck = 1000;
+constexpr Duration kMaxCheckDuration = 5ms;
 
 }  // namespace
 
@@ -41,9 +41,9 @@ void StartupReporter::check_milestones() {
     const HostStatus status = core_.get_host_status(host_id);
     return status.has_current_state || !status.applied_revision.is_before(ready_revision_);
   };
-  for (std::size_t count = 0; count < kMaxHostsPerCheck && !pending_hosts_.empty() &&
-                              is_synchronized(pending_hosts_.back());
-       ++count) {
+  const MonotonicTime deadline = get_monotonic_time() + kMaxCheckDuration;
+  while (!pending_hosts_.empty() && get_monotonic_time() < deadline &&
+         is_synchronized(pending_hosts_.back())) {
     pending_hosts_.pop_back();
   }
   report_milestone("ready", true);

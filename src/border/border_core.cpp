@@ -69,6 +69,7 @@ BorderCore::BorderCore(BorderConfig config, std::string_view state_file, BorderO
       permit_(token_clock_, config_.permit_duration),
       next_report_time_(current_time),
       next_audit_time_(current_time) {
+  replica_.get_persister().spread_compactions(config_.boot_id);
   installer_.install_changes(get_state(), {.reloaded = true}, outputs_.get_task_runner());
   publish_view(current_time);
 }

@@ -36,7 +36,8 @@ void StatePersister::record_entry(std::string_view encoded_entry) {
     return;
   }
   append_state_record(pending_records_, StateRecordKind::Entry, encoded_entry);
-  if (appended_size_ + pending_records_.size() > std::max(kMinCompactionSize, snapshot_size_)) {
+  if (appended_size_ + pending_records_.size() >
+      std::max(kMinCompactionSize, snapshot_size_) * (100 + compaction_delay_percent_) / 100) {
     require_snapshot();
   }
 }

@@ -43,6 +43,9 @@ class StatePersister {
   void require_snapshot();
   /// The state gained StateScope::Full, so a snapshot is due although its revision is the same.
   void record_scope_change();
+  /// Postpones each compaction by up to as many entries again, depending on the random `seed`.
+  /// Borders get the same entries, and would otherwise all delay their acknowledgments at once.
+  void spread_compactions(std::uint64_t seed) { compaction_delay_percent_ = seed % 101; }
   /// See BorderReport.unconfirmed.
   void set_unconfirmed(bool is_unconfirmed);
   bool is_unconfirmed() const { return is_unconfirmed_; }
@@ -67,6 +70,7 @@ class StatePersister {
   bool needs_snapshot_ = true;
   std::size_t snapshot_size_ = 0;
   std::size_t appended_size_ = 0;
+  std::size_t compaction_delay_percent_ = 0;
   DurableState durable_;
   std::optional<DurableState> in_flight_;
   MonotonicTime next_write_time_;

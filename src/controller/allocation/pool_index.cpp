@@ -56,26 +56,54 @@ void count_host_blocks(const LeaseMap& leases, HostId host_id, int delta, Pool& 
   }
 }
 
-void count_address_blocks(const LeaseMap& leases, const AddressBlocks& blocks, Pool& pool) {
-  BlockCounter counter(leases, pool, 1);
-  // Only the index by host has the owners. The blocks of one grant follow each other in both.
+/// Blocks with consecutive lease IDs on one host, which also follow each other in its index.
+struct BlockRun {
   HostId host_id;
-  std::span<const HostBlock> later_blocks;
+  LeaseId first_lease_id;
+  std::size_t length = 0;
+  /// The part of the host's index that has the first block.
+  std::span<const HostBlock> candidates;
+};
+
+/// Narrows each `candidates` to one block. The binary searches advance together and without
+/// branches, so that their cache misses overlap.
+void locate_runs(const LeaseMap& leases, std::span<BlockRun> runs) {
+  std::size_t max_size = 0;
+  for (BlockRun& run : runs) {
+    run.candidates = leases.get_host_blocks(run.host_id);
+    max_size = std::max(max_size, run.candidates.size());
+  }
+  for (; max_size > 1; max_size -= max_size / 2) {
+    for (BlockRun& run : runs) {
+      const std::size_t half = run.candidates.size() / 2;
+      const auto is_after =
+          static_cast<std::size_t>(run.candidates[half].lease_id <= run.first_lease_id);
+      run.candidates = run.candidates.subspan(is_after * half, run.candidates.size() - half);
+      __builtin_prefetch(&run.candidates[run.candidates.size() / 2]);
+    }
+  }
+}
+
+void count_address_blocks(const LeaseMap& leases, const AddressBlocks& blocks, Pool& pool) {
+  std::vector<BlockRun> runs;
   for (const Block& block : blocks.blocks.get_unordered_blocks()) {
     if (block.state == BlockState::Free || !block.host_id.is_valid()) {
       pool.count_blocks(HostId(), {}, block.state, 1);
       continue;
     }
-    if (block.host_id != host_id || later_blocks.empty() ||
-        later_blocks.front().lease_id != block.lease_id) {
-      host_id = block.host_id;
-      const std::span<const HostBlock> host_blocks = leases.get_host_blocks(host_id);
-      later_blocks = {
-          std::ranges::lower_bound(host_blocks, block.lease_id, {}, &HostBlock::lease_id),
-          host_blocks.end()};
+    if (runs.empty() || runs.back().host_id != block.host_id ||
+        runs.back().first_lease_id.get_value() + runs.back().length != block.lease_id.get_value()) {
+      runs.push_back({.host_id = block.host_id, .first_lease_id = block.lease_id});
     }
-    counter.count_block(host_id, later_blocks.front());
-    later_blocks = later_blocks.subspan(1);
+    ++runs.back().length;
+  }
+  // Only the index by host has the owners.
+  locate_runs(leases, runs);
+  BlockCounter counter(leases, pool, 1);
+  for (const BlockRun& run : runs) {
+    for (const HostBlock& block : std::span(run.candidates.data(), run.length)) {
+      counter.count_block(run.host_id, block);
+    }
   }
 }
 

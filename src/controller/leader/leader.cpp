@@ -137,7 +137,9 @@ void Leader::plan_host_requests(WallTime wall_time, MonotonicTime current_time) 
         return dependencies_.view.is_border_heard(border, current_time);
       });
   std::size_t change_count = 0;
+  const std::uint64_t build_limit = builder_.get_pool_build_count() + kMaxPoolBuildsPerStep;
   while (!host_requests_.is_empty() && change_count < kMaxChangesPerEntry &&
+         builder_.get_pool_build_count() < build_limit &&
          builder_.get_staged_bytes() < kMaxBytesBeforeRequest) {
     proto::HostRequest request = host_requests_.take_request();
     if (!may_grant) {

@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::size_t kMinChangeCount = 200'000;
 /// Replaying a change costs about this many times as much as loading it from a checkpoint.
-constexpr std::size_t kReplayCostFactor = 4;
+constexpr std::size_t kReplayCostFactor = 16;
 /// A resource change costs about as much to replay as this many block changes.
 constexpr std::size_t kResourceChangeWeight = 10;
 

@@ -113,7 +113,9 @@ void AgentPublisher::publish_updates(const ServingStatus& status, MonotonicTime 
     }
     update_queue_.pop_front();
   }
-  for (std::size_t count = 0; count < kMaxResyncsPerCall && !resync_queue_.empty(); ++count) {
+  for (std::size_t count = 0; count < kMaxResyncsPerCall && !resync_queue_.empty() &&
+                              views_.get_pool_build_count() < build_limit;
+       ++count) {
     if (const auto entry = sessions_.find(resync_queue_.front()); entry != sessions_.end()) {
       send_update(entry->first, entry->second, current_time);
       ++resync_count_;
