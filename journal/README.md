@@ -73,6 +73,8 @@ The reasons for the design, including what failed. A file describes the system a
 - [Store recovery](decisions/store-recovery.md): an etcd member never votes from its own disk after a restart.
 - [Restores](decisions/restores.md): any controller accepts, and the leader learns the replaced state from the borders.
 - [Scale](decisions/control-plane-scale.md): the batching and snapshots that 3,000 hosts need.
+- [The state leaves the main thread](decisions/state-off-the-main-thread.md): shared copies, tasks and chunked snapshots for 10,000 hosts.
+- [Incremental pools](decisions/incremental-pools.md): a VM change touches one host.
 - [Five controllers](decisions/controller-growth.md): growth by a cold start instead of joint quorums.
 
 ### Operations

@@ -38,5 +38,5 @@ Four of the extended runs were tried once. Two failed, both with stalls for over
   in one burst. `RcvbufErrors`, sampled every 20 ms in the third run, rose at that moment. `FloodLimiter` relaxes a limit until a backlog appears, and
   `ReceiveQueuePolicy` has by then reduced the buffer to 2 MB, which a stop of 50 ms and a wait for a CPU overflow. The cycle took 4 s.
 
-**Open.** [N351](../guests/N351-truncated-notifications.md) is the disarmed watch, and N352 the refusal inside a floor. N314, a tester's find, is an ICMP stream in both directions that stops as a loss begins: it
+**Open.** [N351](../guests/N351-truncated-notifications.md) is the disarmed watch, and N352 the refusal inside a floor ([since fixed](../../decisions/incremental-pools.md)). N314, a tester's find, is an ICMP stream in both directions that stops as a loss begins: it
 looks like a finished ping, and 19 of 62 reached another VM in one run.
