@@ -1,6 +1,7 @@
 #include "sim/deterministic/lease_checker.h"
 
 #include "agent/nat/vm.h"
+#include "base/check.h"
 #include "sim/deterministic/world.h"
 
 namespace blocknat::deterministic {
@@ -112,6 +113,7 @@ void LeaseChecker::accept_restore(std::uint64_t epoch, const store::LogHead& hea
 
 void LeaseChecker::record_proposal(std::string_view encoded_entry) {
   const DecodedEntry decoded = decode_entry(encoded_entry).value();
+  proposed_entries_.emplace(decoded.revision.hash, decoded);
   for (const proto::LogRecord& record : decoded.entry.records()) {
     for (const std::uint64_t key : record.fence().block_keys()) {
       for (const HostNode& host : world_.hosts) {
@@ -142,10 +144,36 @@ LeaseId LeaseChecker::find_lease(const std::string& host_name, Endpoint endpoint
   return grant == grants.rend() ? LeaseId() : grant->lease_id;
 }
 
+void LeaseChecker::handle_state_reloaded(const ClusterState& state) {
+  std::vector<const DecodedEntry*> entries;
+  for (auto entry = proposed_entries_.find(state.get_revision().hash);
+       entry != proposed_entries_.end() &&
+       entry->second.revision.sequence > checked_state_.get_revision().sequence;
+       entry = proposed_entries_.find(entry->second.entry.previous_hash())) {
+    entries.push_back(&entry->second);
+  }
+  if (!entries.empty() && entries.back()->is_successor_of(checked_state_.get_revision())) {
+    ClusterState replayed_state = checked_state_;
+    for (; !entries.empty(); entries.pop_back()) {
+      StateChanges changes;
+      BLOCKNAT_CHECK(replayed_state.apply_entry(*entries.back(), &changes).has_value());
+      handle_entry_revealed(*entries.back(), changes, replayed_state);
+    }
+  }
+  if (record_revision(state)) {
+    checked_state_ = state;
+  }
+}
+
 void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                                          const ClusterState& state) {
   if (!record_revision(state)) {
     return;
+  }
+  if (entry.is_successor_of(checked_state_.get_revision())) {
+    BLOCKNAT_CHECK(checked_state_.apply_entry(entry, nullptr).has_value());
+  } else {
+    checked_state_ = state;
   }
   if (std::ranges::any_of(entry.entry.records(), &proto::LogRecord::has_revoke_all)) {
     world_.streams.forget_lost_streams();

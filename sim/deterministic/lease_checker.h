@@ -46,7 +46,9 @@ class LeaseChecker final : public controller::StateObserver {
     std::uint64_t sequence = 0;
   };
 
-  void handle_state_reloaded(const ClusterState& state) override { record_revision(state); }
+  /// A cold start can load a border's snapshot with entries that no controller has revealed yet.
+  /// They are checked like any revealed entry.
+  void handle_state_reloaded(const ClusterState& state) override;
   void handle_entry_revealed(const DecodedEntry& entry, const StateChanges& changes,
                              const ClusterState& state) override;
   /// Returns whether the revision of `state` is revealed for the first time.
@@ -58,6 +60,10 @@ class LeaseChecker final : public controller::StateObserver {
   void check_seal(const HostNode& host, const nat::LeaseConfig& lease);
 
   World& world_;
+  /// By the revision's hash.
+  std::map<std::uint64_t, DecodedEntry> proposed_entries_;
+  /// The state at the last revision that was revealed for the first time.
+  ClusterState checked_state_;
   std::set<std::uint64_t> restore_epochs_;
   std::set<std::uint64_t> restored_hashes_;
   std::map<HistoryPosition, Revision> revealed_revisions_;
