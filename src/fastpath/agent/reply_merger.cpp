@@ -27,10 +27,25 @@ VethPairOptions make_pair_options(Ipv4Address underlay_address) {
           .queue_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxQueueCount)};
 }
 
-Result<VethPair> replace_pair(Ipv4Address underlay_address) {
+/// Fills `devices`, the programs' `merger_devices`.
+Status register_pair(const VethPair& pair, const VethPairOptions& options, const BpfMap& devices) {
+  constexpr std::uint32_t kInputKey = 0;
+  constexpr std::uint32_t kOutputKey = 1;
+  BLOCKNAT_RETURN_IF_ERROR(devices.store_value(&kInputKey, &pair.index));
+  BLOCKNAT_RETURN_IF_ERROR(devices.store_value(&kOutputKey, &pair.peer_index));
+  // Another device may have taken an index before its entry was stored.
+  if (if_nametoindex(options.name.c_str()) != pair.index ||
+      if_nametoindex(options.peer_name.c_str()) != pair.peer_index) {
+    return make_error("veth {} was removed during its creation", options.name);
+  }
+  return {};
+}
+
+Result<VethPair> replace_pair(Ipv4Address underlay_address, const BpfMap& devices) {
   BLOCKNAT_RETURN_IF_ERROR(ReplyMerger::delete_pair(underlay_address));
   const VethPairOptions options = make_pair_options(underlay_address);
   BLOCKNAT_ASSIGN_OR_RETURN(pair, create_veth_pair(options));
+  BLOCKNAT_RETURN_IF_ERROR(register_pair(pair, options, devices));
   // A veth merges only the packets of a peer that has no TCP segmentation offload.
   for (const char* feature : {"tx-tcp-segmentation", "tx-tcp-ecn-segmentation",
                               "tx-tcp-mangleid-segmentation", "tx-tcp6-segmentation"}) {
@@ -72,20 +87,23 @@ void ReplyMerger::check_demand(WorkerThread& worker, MonotonicTime current_time)
     attachments_.detach_program(std::exchange(output_index_, 0));
   }
   next_creation_time_ = current_time + kMinCreationInterval;
-  worker.submit_job([address = underlay_address_] { return replace_pair(address); },
-                    [this](const Result<VethPair>& pair) {
-                      if (!pair) {
-                        spdlog::warn("replies reach the VMs unmerged: {}", pair.error().message);
-                        return;
-                      }
-                      output_index_ = pair->peer_index;
-                      attachments_.attach_program(
-                          programs_.get_program_descriptor("deliver_merged"), output_index_,
-                          Hook::Ingress, [&settings = settings_, input_index = pair->index] {
-                            flow::store_shared(settings.merger_wait_start_ns, 0);
-                            flow::store_shared(settings.merger_index, input_index);
-                          });
-                    });
+  worker.submit_job(
+      [address = underlay_address_, devices = programs_.get_map("merger_devices")] {
+        return replace_pair(address, devices);
+      },
+      [this](const Result<VethPair>& pair) {
+        if (!pair) {
+          spdlog::warn("replies reach the VMs unmerged: {}", pair.error().message);
+          return;
+        }
+        output_index_ = pair->peer_index;
+        attachments_.attach_program(programs_.get_program_descriptor("deliver_merged"),
+                                    output_index_, Hook::Ingress,
+                                    [&settings = settings_, input_index = pair->index] {
+                                      flow::store_shared(settings.merger_wait_start_ns, 0);
+                                      flow::store_shared(settings.merger_index, input_index);
+                                    });
+      });
 }
 
 }  // namespace blocknat::fastpath

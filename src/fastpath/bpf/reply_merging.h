@@ -35,6 +35,9 @@ struct MergeHistory {
 }  // namespace blocknat::fastpath
 
 BLOCKNAT_BPF_MAP(merge_history, BPF_MAP_TYPE_PERCPU_ARRAY, blocknat::fastpath::MergeHistory, 1, 0);
+// The pair's input and output ends. Linux erases the entry of a device that is deleted or leaves
+// the network namespace, before another device can get its interface index.
+BLOCKNAT_BPF_MAP(merger_devices, BPF_MAP_TYPE_DEVMAP, uint32_t, 2, 0);
 
 namespace blocknat::fastpath {
 
@@ -67,6 +70,12 @@ inline bool is_in_burst(const __sk_buff& buffer, const PacketState& state, Merge
   return is_recent;
 }
 
+/// Returns true if both ends of the pair with `input_index` are still in the host's namespace (P1).
+inline bool has_merger_devices(uint32_t input_index) {
+  const uint32_t* input = find_element(merger_devices, 0);
+  return input != nullptr && *input == input_index && find_element(merger_devices, 1) != nullptr;
+}
+
 /// Returns the interface that merges the reply in `packet_state`, or 0 if it goes to its VM.
 // NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
 BLOCKNAT_BPF_FUNCTION uint32_t select_merger(__sk_buff* buffer) {
@@ -92,7 +101,7 @@ BLOCKNAT_BPF_FUNCTION uint32_t select_merger(__sk_buff* buffer) {
   if (wait_start_ns == 0) {
     flow::store_shared(settings->merger_wait_start_ns, state->context.time_ns);
   }
-  return interface_index;
+  return has_merger_devices(interface_index) ? interface_index : 0;
 }
 
 /// Sends a translated and decapsulated reply to the VM in `state`.

@@ -3,6 +3,7 @@
 import json
 import os
 import socket
+import subprocess
 
 import pytest
 
@@ -84,20 +85,63 @@ def test_udp_segments_cross_a_virtual_underlay_without_a_daemon(create_cluster):
     wait_until(lambda: count_daemon_packets(cluster, server, client) == [0, 0])
 
 
-def test_tcp_replies_reach_the_guest_merged(create_cluster):
+def start_cluster_with_single_segments(create_cluster):
+    """Returns a cluster whose host receives TCP replies as from a wire."""
     cluster = start_cluster(create_cluster)
     set_segmentation_offload(cluster, "border-0", "off")
     # Like a NIC, the host's interface then receives in batches.
     cluster.run_in("underlay", "sh", "-ec", "for port in /sys/class/net/port*; do ethtool -K ${port##*/} tso off; done")
     cluster.run_in("host-0", "ethtool", "--offload", "eth0", "gro", "on")
+    return cluster
+
+
+def list_links(cluster, namespace, prefix):
+    links = json.loads(cluster.run_in(namespace, "ip", "-json", "-stats", "link").stdout)
+    return [link for link in links if link["ifname"].startswith(prefix)]
+
+
+def count_received(cluster, namespace, prefix, unit="packets"):
+    return sum(link["stats64"]["rx"][unit] for link in list_links(cluster, namespace, prefix))
+
+
+@pytest.mark.parametrize("change", ["delete", "move_input", "move_output"])
+def test_merged_replies_reach_no_foreign_device(create_cluster, change):
+    cluster = start_cluster_with_single_segments(create_cluster)
     [pair] = TcpServer(cluster).open_pairs("vm-0")
 
-    def list_links(namespace):
-        return json.loads(cluster.run_in(namespace, "ip", "-json", "-stats", "link").stdout)
+    def has_pair_received_replies():
+        assert_bulk_transfer_is_intact(pair)
+        return count_received(cluster, "host-0", "bngrp") > 5000
+
+    wait_until(has_pair_received_replies, timeout=60)
+    cluster.run_cli("dev", "kill", "host-0")
+    [link] = list_links(cluster, "host-0", "bngrp" if change == "move_output" else "bngro")
+    name = link["ifname"]
+    if change == "delete":
+        cluster.run_in("host-0", "ip", "link", "delete", name)
+    else:
+        with cluster.spawn_in("internet", "sh", "-c", "echo $$; exec sleep 60", stdout=subprocess.PIPE) as process:
+            try:
+                cluster.run_in("host-0", "ip", "link", "set", name, "netns", str(int(process.stdout.readline())))
+            finally:
+                process.kill()
+        cluster.run_in("internet", "ip", "link", "set", name, "up")
+    cluster.run_in("host-0", "sh", "-ec", f"""
+        ip link add other index {link["ifindex"]} type veth peer name foreign index 7777
+        for name in other foreign; do ip link set $name addrgenmode none; ip link set $name up; done""")
+    receiver = ("internet", name) if change == "move_output" else ("host-0", "foreign")
+    initial_byte_count = count_received(cluster, *receiver, "bytes")
+    assert_bulk_transfer_is_intact(pair)
+    # The limit is below one segment, and allows for the multicast reports of a new link.
+    assert count_received(cluster, *receiver, "bytes") - initial_byte_count < 1300
+
+
+def test_tcp_replies_reach_the_guest_merged(create_cluster):
+    cluster = start_cluster_with_single_segments(create_cluster)
+    [pair] = TcpServer(cluster).open_pairs("vm-0")
 
     def count_received_packets(namespace, prefix):
-        return sum(link["stats64"]["rx"]["packets"] for link in list_links(namespace)
-                   if link["ifname"].startswith(prefix))
+        return count_received(cluster, namespace, prefix)
 
     def are_replies_merged():
         initial_counts = count_received_packets("host-0", "bngrp"), count_received_packets("vm-0", "eth0")
@@ -107,7 +151,7 @@ def test_tcp_replies_reach_the_guest_merged(create_cluster):
                 and count_received_packets("vm-0", "eth0") - initial_counts[1] < 7000)
 
     def delete_pair():
-        [name] = (link["ifname"] for link in list_links("host-0") if link["ifname"].startswith("bngro"))
+        [name] = (link["ifname"] for link in list_links(cluster, "host-0", "bngro"))
         cluster.run_in("host-0", "ip", "link", "delete", name)
 
     wait_until(are_replies_merged, timeout=60)

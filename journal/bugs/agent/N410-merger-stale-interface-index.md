@@ -1,0 +1,14 @@
+# N410: merged replies went to another device with the pair's interface index (fixed)
+
+**Found by** an independent review (a model), before any release.
+
+**Symptom (P1).** After the `bngro*` pair was deleted, a device that took its interface index received a VM's translated
+TCP replies for 50 ms. A pair whose output end had moved to another namespace stalled the VM's downloads.
+
+**Cause.** The program redirected to a bare index, which only the agent cleared, and only after a stall.
+
+**Fix.** Both ends are entries of the DEVMAP `merger_devices`, and a reply takes the pair only while both exist. Linux
+erases an entry when its device is deleted or leaves the namespace, so this needs no agent. It costs two array lookups
+for each merged segment. The standby gateway ports and the shared tunnel port add no redirect.
+
+**Test.** `test_merged_replies_reach_no_foreign_device`.
