@@ -2,7 +2,7 @@
 
 // Applies the bandwidth limits of agent/flow/vm_limits.h in the agent's programs.
 
-#include "fastpath/bpf/flow_access.h"
+#include "fastpath/bpf/buffer_packet.h"
 
 /// Returns 0 if the current packet must be dropped. The verifier checks it once.
 // NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
@@ -13,10 +13,12 @@ BLOCKNAT_BPF_FUNCTION int admit_limited_packet(__sk_buff* buffer, int is_outboun
   if (limits == nullptr) {
     return 1;
   }
-  const uint32_t segment_count = buffer->gso_segs;
+  const fastpath::BufferPacket packet{*buffer, *state};
+  const uint32_t segment_count = fastpath::count_wire_packets(packet);
   const flow::Transfer transfer{
       is_outbound != 0 ? flow::Direction::Outbound : flow::Direction::Inbound,
-      state->context.time_ns, segment_count != 0 ? segment_count : 1, state->length};
+      state->context.time_ns, segment_count,
+      state->length + (segment_count - 1) * packet.get_header_length()};
   return flow::admit_transfer(*limits, transfer) ? 1 : 0;
 }
 

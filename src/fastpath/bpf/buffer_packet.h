@@ -23,4 +23,12 @@ struct BufferPacket {
   }
 };
 
+/// Returns the number of packets on the wire. `gso_segs` is 0 from a TAP, and a guest can choose
+/// it.
+inline uint32_t count_wire_packets(const BufferPacket& packet) {
+  const uint32_t segment_size = packet.get_segment_size();
+  const uint32_t payload_size = packet.get_length() - packet.get_header_length();
+  return segment_size == 0 || payload_size == 0 ? 1 : (payload_size - 1) / segment_size + 1;
+}
+
 }  // namespace blocknat::fastpath

@@ -67,11 +67,10 @@ bool can_translate_udp_segments(const __sk_buff& buffer, const PacketState& stat
 
 template <Direction PacketDirection>
 void count_forwarded_packet(const __sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
-  const uint32_t segment_count = static_cast<const volatile __sk_buff&>(buffer).gso_segs;
   count_packet(PacketDirection == Direction::Outbound ? &Counters::outbound : &Counters::inbound,
                state.length);
   flow::count_traffic(vm, PacketDirection, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>(),
-                      segment_count + (segment_count == 0 ? 1 : 0), state.length);
+                      count_wire_packets({buffer, state}), state.length);
 }
 
 }  // namespace blocknat::fastpath

@@ -18,6 +18,7 @@ DROPS = "blocknat_agent_drops_total"
 FAIR_SHARE = "blocknat_agent_fair_share_bytes_per_second"
 DIRECTIONS = ["outbound", "inbound"]
 UPLINK_MBIT = 40
+UDP_SEGMENT, SO_RCVBUFFORCE = 103, 33
 REGION = {"gateways": [{"name": name, "addresses": [f"203.0.113.{index + 1}"]}
                        for index, name in enumerate(["heavy", "light"])],
           "vms": [{"name": name, "gateway": name, "host": "host-0", "address": "10.0.0.5", "interface": name}
@@ -142,3 +143,25 @@ def test_limit_applies_to_both_directions_of_one_gateway(module_cluster):
     with Streams(cluster, "heavy", "outbound", 1) as unlimited:
         wait_until(lambda: unlimited.byte_count > 20_000_000)
     assert cluster.get_metric("host-0", DROPS, reason="bandwidth_limit") == drop_count
+
+
+def test_limit_counts_the_headers_of_every_offloaded_segment(module_cluster):
+    cluster = module_cluster
+    api = ApiSession(cluster)
+    api.update_resource("/v1/gateways/heavy", max_bandwidth_per_vm="100kbit")
+    sink, client = (cluster.create_socket(name, socket.SOCK_DGRAM) for name in ("internet", "heavy"))
+    sink.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+    sink.bind((SERVER_ADDRESS, 0))
+    sink.setblocking(False)
+    client.connect(sink.getsockname())
+    client.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, 1)
+    start_time, byte_count = time.monotonic(), 0
+    for _ in range(1000):
+        client.send(bytes(64))
+        time.sleep(0.002)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                byte_count += 28 + len(sink.recv(2000))
+    duration = time.monotonic() - start_time
+    api.update_resource("/v1/gateways/heavy", max_bandwidth_per_vm=0)
+    assert 0 < byte_count < 12_500 * (duration + 1)
