@@ -41,19 +41,22 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - A VM that was unfrozen kept its withdrawn aliases open until its next evaluation, so the packets that had waited for the transfer opened flows that were then reset.
   `emptied-hosts.yaml` found it, as 5 refusals in 6,324 connections.
 - N366, from an independent tester: a frozen VM is not swept, so a guest that arrived after its suspension received a reply. It is now swept when it is unfrozen.
-- A review found four more. R1: a second move resized a table that the first was rebinding; it has no test. R2: the final pass missed a segment that left the control word
+- A review found four more. R1: a second move resized a table that the first was rebinding; `SecondMoveDuringAResize...` fails without the fix. R2: the final pass missed a segment that left the control word
   unchanged. R3: all long holds were in one message, which could exceed 4 MiB. R4: holds outside the sealed blocks were imported.
 - Q2, from a second review: a switchover during the source hook's scan made it declare the VM again. It now reads the guest's state again first.
+- N440, from an independent tester: the log refused a destination's long holds once the move had ended without a transfer, for example by a deletion of the VM.
+  It now accepts any host's holds on a block whose VM is detached, as it does on a revoked block.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open
 
 - The VM's counters in `get vms` restart. The source's last 5 s of usage stay in its `usage` file if it is powered off at once.
 - `lookup` names no VM for the lease of a host between two overlapping moves, if the second was declared before the first transfer.
-- `migrate_vms` works only on the datagram path, and the audit's moves are unannounced. No test moves a vhost-user guest.
+- `migrate_vms` works only on the datagram path, and the audit's moves are unannounced.
 - When 2,000 VMs move at once, over 1% of new connections repeat their first packet. The cause is not confirmed: probably a transfer takes longer than
   `kMaxTransferWait`, and packets that are then relayed reach a source whose lease has ended.
 - Evaluating a VM's ports when it is unfrozen may slow such an evacuation: 400 VMs on two busy cores took 588 ms (550-611) with it and 465 ms (427-515) without.
 - The fuzzer sends only one slice, and no `CopyStatus`.
 - The hook finds no VM that is named `NAME.HOST`.
-- A stream's long hold is lost if a move fails before the destination has reported it, as when a host dies.
+- A stream's long hold is lost if an announced move fails before its declaration, and the destination reports the hold while the source still has the block.
+- If a move fails while its source is alive, the source sends no resets: it has withdrawn the sealed leases first.

@@ -85,6 +85,20 @@ class MovePlanningTest : public testing::Test, protected TestRegion {
     run_for(500ms);
   }
 
+  /// Reports a long hold on the first of `old_leases`. Returns true if the log then has a hold.
+  bool report_long_hold(std::size_t host_index) {
+    const proto::Lease& lease = old_leases.begin()->second;
+    agents[host_index].report.set_long_hold_batch_id(7);
+    append_long_hold({.group_endpoint = {Ipv4Address(lease.address()),
+                                         static_cast<std::uint16_t>(lease.first_port() & -64)},
+                      .port_bits = LongHold::make_port_bits(lease.first_port(), 1),
+                      .protocol = 17,
+                      .end_time = 100s},
+                     0s, *agents[host_index].report.mutable_long_holds());
+    run_for(500ms);
+    return !get_leader().get_state().get_long_holds().get_holds().is_empty();
+  }
+
   std::decay_t<decltype(HostView().get_leases())> old_leases;
 };
 
@@ -256,20 +270,16 @@ TEST_F(MoveTest, ReleaseOfATransferredBlockRevokesIt) {
 }
 
 TEST_F(MoveTest, OnlyTheDestinationMayAddLongHoldsBeforeTheTransfer) {
-  const proto::Lease& lease = old_leases.begin()->second;
-  for (const std::size_t host_index : {2, 1}) {
-    agents[host_index].report.set_long_hold_batch_id(7);
-    append_long_hold({.group_endpoint = {Ipv4Address(lease.address()),
-                                         static_cast<std::uint16_t>(lease.first_port() & -64)},
-                      .port_bits = LongHold::make_port_bits(lease.first_port(), 1),
-                      .protocol = 17,
-                      .end_time = 100s},
-                     0s, *agents[host_index].report.mutable_long_holds());
+  EXPECT_FALSE(report_long_hold(2));
+  EXPECT_TRUE(report_long_hold(1));
+}
 
-    run_for(500ms);
+TEST_F(MoveTest, LongHoldOfTheDestinationIsAcceptedAfterTheMoveHasFailed) {
+  report_move(1, proto::MoveReport::FAILED);
+  ASSERT_TRUE(get_moves().empty());
+  ASSERT_EQ(agents[0].get_lease_count(), 2);
 
-    EXPECT_EQ(get_leader().get_state().get_long_holds().get_holds().is_empty(), host_index == 2);
-  }
+  EXPECT_TRUE(report_long_hold(1));
 }
 
 TEST_F(MoveTest, OnlyTheDestinationsReportTransfersTheBlocksUnderNewIds) {

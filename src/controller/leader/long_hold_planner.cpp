@@ -24,9 +24,26 @@ bool is_moving_to_host(const ClusterState& state, const Block& block, HostId hos
                              });
 }
 
+/// Returns whether the only owner of `block` is neither a VM of the block's host nor an end of a
+/// move. The destination of a move that has ended without a transfer may have translated on it.
+bool has_detached_owner(const ClusterState& state, const Block& block) {
+  const LeaseOwners owners = state.get_leases().get_owners(block);
+  if (owners.size() != 1 || !owners[0].is_valid()) {
+    return false;
+  }
+  const auto is_owner = [&](const proto::Vm* vm) { return VmId(vm->attachment_id()) == owners[0]; };
+  const ResourceSet& resources = state.get_resources();
+  return std::ranges::none_of(
+             resources.list_vms(resources.get_host_vm_uids(block.host_id.get_value())), is_owner) &&
+         std::ranges::none_of(state.get_moves().list_host_moves(block.host_id),
+                              [&](const proto::Move* move) {
+                                return is_owner(&move->source()) || is_owner(&move->destination());
+                              });
+}
+
 /// Returns the bits of `hold` for the ports that the host's streams may have used: those of its own
-/// blocks, of blocks that are moving to it, and those that a restore or a move of their address has
-/// revoked.
+/// blocks, of blocks that are or may have been moving to it, and those that a restore or a move of
+/// their address has revoked.
 std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, const LongHold& hold) {
   const LeaseMap& leases = state.get_leases();
   const auto [address, first_port] = hold.group_endpoint;
@@ -38,7 +55,7 @@ std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, con
     if (const Block* const block = leases.find_block(key);
         block != nullptr && block->state != BlockState::Free &&
         (block->host_id == host_id || !block->host_id.is_valid() ||
-         is_moving_to_host(state, *block, host_id))) {
+         is_moving_to_host(state, *block, host_id) || has_detached_owner(state, *block))) {
       port_bits |= LongHold::make_port_bits(key.first_port, blocks->block_size);
     }
   }
