@@ -101,15 +101,15 @@ void AgentHarness::add_lease(std::uint64_t lease_id, proto::Lease::State state) 
   lease.set_state(state);
 }
 
-void AgentHarness::commit() {
+void AgentHarness::commit(Duration duration) {
   committed.mutable_revision()->set_sequence(committed.revision().sequence() + 1);
   committed.set_config_digest(hash_bytes(committed.config().SerializeAsString()));
-  deliver_update(committed);
+  deliver_update(committed, duration);
 }
 
-void AgentHarness::deliver_update(const proto::AgentUpdate& update) {
+void AgentHarness::deliver_update(const proto::AgentUpdate& update, Duration duration) {
   core->handle_update(0, update, current_time);
-  advance_time(ReportScheduler::kMinReportInterval);
+  advance_time(duration);
 }
 
 void AgentHarness::advance_time(Duration duration) {

@@ -50,9 +50,10 @@ class AgentHarness : public StubEnvironment, public DatagramSink {
   /// Starts a process, registers it and grants it the lease 1.
   void start_with_lease();
   void add_lease(std::uint64_t lease_id, proto::Lease::State state = proto::Lease::ACTIVE);
-  /// Gives `committed` the next revision and delivers it.
-  void commit();
-  void deliver_update(const proto::AgentUpdate& update);
+  /// Gives `committed` the next revision and delivers it. Then runs timers for `duration`.
+  void commit(Duration duration = ReportScheduler::kMinReportInterval);
+  void deliver_update(const proto::AgentUpdate& update,
+                      Duration duration = ReportScheduler::kMinReportInterval);
 
   /// Runs timers, and answers probes and reports, for `duration`.
   void advance_time(Duration duration);

@@ -97,8 +97,8 @@ class MigrationTest : public testing::Test {
     run_for(duration);
   }
 
-  void transfer_block() {
-    ASSERT_EQ(destination.reports.back().moves(0).state(), proto::MoveReport::RECEIVED);
+  /// Changes both hosts' committed states, but delivers neither.
+  void stage_transfer() {
     proto::Lease& lease = *destination.committed.add_leases() = source.committed.leases(0);
     lease.set_lease_id(kTransferredLeaseId.get_value());
     lease.set_vm_ids(0, kMovedVmId.get_value());
@@ -106,8 +106,14 @@ class MigrationTest : public testing::Test {
     source.committed.clear_leases();
     for (MovingHarness* host : {&source, &destination}) {
       host->get_move().set_transfer_sequence(1);
-      host->commit();
     }
+  }
+
+  void transfer_block() {
+    ASSERT_EQ(destination.reports.back().moves(0).state(), proto::MoveReport::RECEIVED);
+    stage_transfer();
+    source.commit();
+    destination.commit();
     run_for(100ms);
   }
 
@@ -182,6 +188,49 @@ TEST_F(MigrationTest, FlowThatStartsDuringTheTransferUsesTheTransferredLease) {
 
   ASSERT_EQ(destination.tunneled_packets.size(), 1);
   EXPECT_EQ(destination.tunneled_packets[0].lease_id, kTransferredLeaseId);
+}
+
+TEST_F(MigrationTest, SecondMoveDuringAResizeKeepsTheFlowsThatTheFirstRebinds) {
+  constexpr VmId kSecondMoveId{13};
+  std::vector requests = {open_flow()};
+  for (std::uint16_t port = 5001; port < 5040; ++port) {
+    requests.push_back(source.send_request(port).value());
+  }
+  announce_move();
+  switch_guest();
+  declare_move();
+  proto::HostConfig& config = *destination.committed.mutable_config();
+  proto::Move& second_move = *(*config.add_moves() = config.moves(0)).mutable_move();
+  *second_move.mutable_source() = second_move.destination();
+  second_move.mutable_destination()->set_attachment_id(kSecondMoveId.get_value());
+  second_move.mutable_destination()->clear_host_uid();
+  second_move.set_is_declared(false);
+  destination.commit();
+  // The rebinding scans table 0 first. With these sizes, a concurrent resize would move most
+  // records from table 1 into buckets that it has passed.
+  nat::FlowTables& tables = get_vm(destination, kMovedVmId).get_tables();
+  while (tables.get_state().tables.current_table != 0 || tables.get_buckets(1).size() != 2048) {
+    while (tables.is_moving()) {
+      tables.move_flows();
+    }
+    tables.start_resize(tables.get_state().tables.current_table == 0 ? 2048 : 8192);
+    ASSERT_TRUE(tables.finish_creation().value());
+  }
+  proto::MigrationMessage message;
+  message.set_move_id(kSecondMoveId.get_value());
+  message.set_recipient_host_id(kHostId.get_value());
+  message.mutable_status()->set_receiver_id(1);
+
+  stage_transfer();
+  destination.commit(/*duration=*/0s);
+  ASSERT_TRUE(get_vm(destination, kMovedVmId).is_frozen());
+  destination.core->handle_peer_message(sender_name, message, destination.current_time);
+  destination.advance_time(100ms);
+
+  EXPECT_EQ(get_vm(destination, kMovedVmId).get_mode(), nat::VmMode::Normal);
+  for (const TunneledPacket& request : requests) {
+    EXPECT_TRUE(send_reply_to_destination(request));
+  }
 }
 
 TEST_F(MigrationTest, AgentWithAnotherCertificateMovesNoFlow) {
