@@ -209,7 +209,7 @@ Status DevNetwork::reconcile_vms(const std::map<std::string, VmAttachment>& vms)
       link->second.is_complete = false;
     }
     if (node_namespaces_.contains(attachment.host) &&
-        !attachment.interface.starts_with(kLibvirtPrefix) &&
+        !get_device_name(attachment).starts_with(kLibvirtPrefix) &&
         is_plain_device_name(get_device_name(attachment)) &&
         !vm_links_.try_emplace(name, VmLink{attachment}).first->second.is_complete) {
       results[name] = {};
