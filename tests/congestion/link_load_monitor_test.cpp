@@ -12,8 +12,7 @@ bool is_inbound_congested(std::uint64_t packet_count, std::uint64_t drop_count) 
   return inbound.is_congested();
 }
 
-// Linux counts an LLDP frame on a bond's idle backup link in rx_dropped.
-TEST(LinkLoadMonitorTest, FramesOfAnUnknownProtocolAreNoCongestion) {
+TEST(LinkLoadMonitorTest, SingleDropsOnAnIdleLinkAreNoCongestion) {
   EXPECT_FALSE(is_inbound_congested(2, 2));
 }
 

@@ -23,8 +23,8 @@ constexpr Duration kDiscoveryInterval = 10s;
 /// headers of its segments.
 constexpr double kSaturatedUtilization = 0.92;
 constexpr double kMaxQueueDelaySeconds = 0.002;
-/// Single frames are also dropped for other reasons, such as an unknown protocol or one socket's
-/// burst. On an idle link of a bond, those can be all of its frames.
+/// Single frames are also dropped in a short burst. On an idle link of a bond, those can be all of
+/// its frames.
 constexpr double kMaxDropRatio = 0.005;
 constexpr double kMaxReceiveDropsPerSecond = 100;
 
@@ -126,7 +126,8 @@ std::map<unsigned, LinkLoadMonitor::Counters> LinkLoadMonitor::query_counters() 
         .sent_packets = link.tx_packets,
         .received_bytes = link.rx_bytes,
         .received_packets = link.rx_packets,
-        .receive_drop_count = link.rx_dropped + link.rx_missed_errors + link.rx_fifo_errors};
+        // rx_dropped also counts the frames of unknown protocols, which any neighbor can send.
+        .receive_drop_count = link.rx_missed_errors + link.rx_fifo_errors};
   }
   std::set<unsigned> classful_indexes;
   for (const QueueingDiscipline& discipline : disciplines) {

@@ -13,6 +13,7 @@ import time
 import pytest
 
 from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, run_ip_commands, start_region, wait_for_guest
+from border_routing import find_switch_port
 from dev_cluster import wait_until
 from tcp_pairs import SERVER_ADDRESS
 
@@ -217,6 +218,30 @@ def test_shaped_class_of_other_traffic_causes_no_refusal(create_cluster):
 
     for node in "host-0", "border-0":
         assert json.loads(cluster.run_in(node, *"tc -json -stats qdisc show dev eth0 root".split()).stdout)[0]["drops"]
+    assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") == 0
+
+
+def test_frames_of_an_unknown_protocol_cause_no_refusal(create_cluster):
+    cluster = start_region(create_cluster(), "on")
+    declare_vm(cluster, "busy", "10.0.0.2", "port0")
+    busy_socket = UdpFlow.open(cluster, "busy").client
+    nodes = "host-0", "border-0"
+    switch_ports = [find_switch_port(cluster, node) for node in nodes]
+    frame_socket = cluster.create_socket("underlay", socket.SOCK_RAW, family=socket.AF_PACKET)
+    frame = bytes.fromhex("ffffffffffff 020000000001 88b5") + bytes(50)
+
+    # At most 2,000 flows a second, for at least 3 s.
+    with frame_socket:
+        for port in range(2000, 8000):
+            busy_socket.sendto(b"request", (SERVER_ADDRESS, port))
+            if port % 20 == 0:
+                for switch_port in switch_ports * 10:
+                    frame_socket.sendto(frame, (switch_port, 0))
+                time.sleep(0.01)
+
+    for node in nodes:
+        [link] = json.loads(cluster.run_in(node, *"ip -json -stats link show eth0".split()).stdout)
+        assert link["stats64"]["rx"]["dropped"] >= 3000
     assert cluster.get_metric("host-0", "blocknat_agent_refusals_total", reason="overloaded") == 0
 
 

@@ -3,7 +3,6 @@
 import json
 import os
 import socket
-import subprocess
 
 import pytest
 
@@ -120,11 +119,8 @@ def test_merged_replies_reach_no_foreign_device(create_cluster, change):
     if change == "delete":
         cluster.run_in("host-0", "ip", "link", "delete", name)
     else:
-        with cluster.spawn_in("internet", "sh", "-c", "echo $$; exec sleep 60", stdout=subprocess.PIPE) as process:
-            try:
-                cluster.run_in("host-0", "ip", "link", "set", name, "netns", str(int(process.stdout.readline())))
-            finally:
-                process.kill()
+        with cluster.open_namespace("internet") as namespace:
+            cluster.run_in("host-0", "ip", "link", "set", name, "netns", namespace.path)
         cluster.run_in("internet", "ip", "link", "set", name, "up")
     cluster.run_in("host-0", "sh", "-ec", f"""
         ip link add other index {link["ifindex"]} type veth peer name foreign index 7777
