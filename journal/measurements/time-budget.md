@@ -1,49 +1,54 @@
 # Where the region's time goes
 
 ```sh
-bench/region/time_budget.py --hosts-per-process 200
+bench/region/time_budget.py --hosts-per-process 300
 ```
 
-The job is all of `scenarios/region/peak.yaml`: 3,000 hosts, 16 borders and 1.51 million offered connections/s, for 30 s after a warm-up of
-75 s. It ran on one idle 32-core AMD EPYC virtual machine, in user space with bundled packets. Release 0.2.0 and commit 40b7fee8 (long holds
-and the new port choice, no speed work) alternated three times. Cells are measured medians, with the range, unless marked.
+The job is all of `scenarios/region/peak.yaml`: 3,000 hosts, 16 borders and 1.51 million offered connections/s, in user space with bundled packets.
+[docs/performance.md](../../docs/performance.md#the-region-on-one-machine) has the rates. **No run carried the peak**, and the two machines disagree.
 
-| | 0.2.0 | 40b7fee8 | Limit (extrapolated) |
-| --- | --- | --- | --- |
-| Connections/s established | 822,000 (813,000-921,000) | 780,000 (752,000-843,000) | 2.3 million |
-| Time that the 45.3 million offered connections would take at that rate | 55 s | 58 s | 20 s |
-| Per NAT core | 48,300 (47,900-54,700) | 45,600 (44,100-49,300) | 95,000 |
-| Refused; failed; violations | 46% (39-46%); 0 to 617; 0 | 48% (44-50%); 387 to 1,711; 0 | 0 |
-| Set-up p50 | 15 ms (12-15) | 15 ms (14-16) | |
-| Set-up p99 | 141 ms (97-1,008) | 1,024 ms (1,008-1,024) | 5 ms is the target |
-| Leases at the end | 340,000 (298,000-354,000) | 582,000 (562,000-623,000) | |
-| Start, until traffic flows | 8.6 s (7.7-11.9) | 8.3 s (7.7-8.8) | |
-| Agent processes: cores; busy share of the median, 90th percentile and busiest one | 12.0; 81%, 92%, 95% | 12.0; 82%, 91%, 92% | |
-| An agent's time: user, kernel, run queue, asleep | 70%, 10%, 20%, 0% | 72%, 8%, 20%, 0% | |
-| Borders: cores; user, kernel, run queue, asleep | 4.2; 6%, 13%, 9%, 73% | 4.1; 5%, 13%, 9%, 74% | |
-| Controllers and etcd: cores | 0.8 | 0.9 | |
-| Simulator: cores | 6.4 | 6.3 | |
-| The machine: idle; waiting for a disk; stolen | 27%; 0%; 0% | 27%; 0%; 0% | |
+## Commit 1200343c
 
-**The limit** assumes that all 32 cores are busy, at the cheapest costs that this job has shown: release 0.1.0's 5.8 agent cores, 3.3 border cores
-and 5.3 simulator cores at 1.51 million connections/s, doubled for the agents because the prototypes of a faster translator stop near that, plus one
-core of control plane. That is 21 cores at the peak, or 2.3 million/s on 32. It is a bound on
-this design, not on the hardware: at 12 cache lines of 28 ns per connection, translation alone needs half a core.
+It alternated three times with release 0.1.0 on one otherwise idle 32-core AMD EPYC virtual machine, for 30 s after a warm-up of 75 s. That machine was slow:
+0.1.0 needed 9.6 agent cores where it needs 5.8 on others, and refused connections too. Cells are measured medians.
 
-**Phases.** The load is open-loop, so no machine finishes before another. The table gives the spread of the agents' busy shares, and the set-up
-percentiles, instead. The start was not split by host.
+| | 1200343c | 0.1.0 |
+| --- | --- | --- |
+| Agents: cores; µs per established connection | 10.0; 11.7 | 9.6; 6.5 |
+| An agent's time: user, kernel, run queue, asleep | 86%, 14%, 0%, 0% | |
+| Borders: cores; user, kernel, run queue, asleep | 4.9; 7%, 14%, 9%, 70% | 4.9 |
+| Controllers and etcd: cores | 1.5 | 1.0 |
+| Simulator: cores | 7.7 | 8.1 |
+| The machine: idle; stolen | 24%; 0% | |
+| Set-up p50 | 62 ms | 17 ms |
+| Leases | 306,000 | 478,000 |
 
-**Why the slow ones were slow.**
+Batch intervals of 600 µs on the borders and 300 µs on the agents gave 880,000 connections/s (825,000-917,000), for 0.5 more border cores.
 
-- Every agent is saturated and never sleeps, at 15 µs of CPU per established connection, nine tenths of it in user space. It sheds new flows, and
-  its queue is the 15 ms median.
-- The simulator confines the 15 agent processes to 12 CPUs, so they wait in the run queue for a fifth of the time while 8.6 cores are idle.
-  Using those would give about 1.2 million/s (extrapolated) before any change to the translator.
-- A p99 of 1 s is a retransmitted SYN: about 1% of the first packets were dropped, not refused. Where was not measured.
-- Nothing waits for the control plane or a disk.
+## Commit 04b62d61, with the hosts' timers interleaved
 
-**Next.** The machines are busy, so give each less to do: the translator's instructions, cache misses and sweeps first. Then give the agents the
-idle cores, and find the queue that drops SYNs.
+This earlier commit has neither admission control nor the later half of the translator's changes. It ran on another machine of the same kind, without 0.1.0 beside it.
+Each row is one run of 12 s after a warm-up of 70 s.
 
-**What the fixes cost.** 5% of the rate, which is below 0.2.0's range, and 70% more leases. The leases came from the port choice, which has since been
-[bounded](../decisions/port-choice.md); the full size has not been run again.
+| Hosts per process | Intervals: border, agent | Connections/s | Per NAT core | Refused | Set-up p99 | Agents: cores; run queue |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300 | 1,100, 400 µs | 1,393,000 | 89,100 | 7.5% | 3.1 s | 9.9; 0% |
+| 250 | 1,100, 400 µs | 1,344,000 | 70,100 | 11% | 1.1 s | 12.5; 0% |
+| 250 | 700, 300 µs | 1,491,000 | 78,000 | 1.3% | 65 ms | 12.0; 0% |
+| 200, sharing the borders' CPUs | 700, 400 µs | 1,421,000 | 81,700 | 6.3% | 1.1 s | 11.0; 25% |
+
+The second run, with 3% of steal time, reported 69 violations. **Their kind was not recorded**, and the script now prints it. No other run had any.
+Before these changes, release 0.2.0 established 822,000/s and commit 40b7fee8 780,000/s, with 200 hosts per process on a third machine.
+
+## Why the later commit was slower is not known
+
+The agents are the limit in every run, and nothing waits for a disk or the control plane. The earlier commit's profile at full size was mostly cache misses in
+the translator's prefetch stages and lookups, with a sixth in the kernel. The later commit has none at full size.
+
+- On a busy Intel machine with 300 MB of L3, a tenth of the region got cheaper between the two commits: from 5.6 µs per connection to between 2.8 and 4.1.
+- A machine that is 1.6 times slower, as 0.1.0's cost suggests, would take 1,393,000 to about 870,000. That fits, but only if the translator's later gains vanish with 32 MB of L3
+  or are spent in overload.
+- Overload has costs of its own. Admission control walks every VM's counters and limits, which was about a tenth of a starved agent's time, and each dropped SYN returns three times.
+
+**Next.** Run both commits on one machine, profile the later one at full size, and try 250 hosts per process, since a quarter of the machine is idle.
+[region-packet-path.md](../decisions/region-packet-path.md) has the roofline and each change's gain.
