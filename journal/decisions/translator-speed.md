@@ -56,7 +56,7 @@ can use without the agent. Both buckets of a VM's last free tuple can now be ful
 ## What port choice, long holds and verified flows cost
 
 Since release 0.2.0, a SYN had grown from 3,150 to 4,830 instructions, of which the search took 1,850. A VM with nearly as many flows as ports tried 88 ports for one without any flow, and found none. TCP detects a collision and
-then obtains more ports, so from 192 live flows on it skips that stage unless it has 1.5 ports per flow. UDP always searches. Long holds cost TCP one comparison, and UDP one load per probe. Verified flows
+then obtains more ports, so from 192 live flows on it skips that stage unless it has 1.5 ports per flow. UDP always searches, and so does the kernel program: with a dead agent, skipping broke 16 instead of 1 of 230 connections behind a load balancer. Long holds cost TCP one comparison, and UDP one load per probe. Verified flows
 cost a TCP or UDP flow nothing until its search fails.
 
 ## What failed, or was not built

@@ -122,11 +122,16 @@ constexpr uint32_t get_position(const PortSearch& search, uint32_t index) {
 }
 
 inline SearchStage get_first_stage(const Key& key, const VmState& vm) {
+#ifdef __bpf__
+  // Only the agent resolves a collision, and it may be absent.
+  const bool is_crowded = false;
+#else
   // TCP detects a collision, and then obtains more ports. It does not search a large, crowded pool.
   constexpr uint32_t kMinCrowdedFlowCount = 192;
   const auto live_count = static_cast<uint32_t>(load_shared(vm.live_count));
   const bool is_crowded = key.protocol == IpProtocol::Tcp && live_count >= kMinCrowdedFlowCount &&
                           3 * live_count > 2 * load_shared(vm.tcp_port_count);
+#endif
   return prefers_unused_port(key) && tracks_used_ports(vm) && !is_crowded
              ? SearchStage::UnusedPorts
              : SearchStage::PreferredPorts;
