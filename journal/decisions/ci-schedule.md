@@ -33,3 +33,15 @@ The target of 18 minutes is missed. The exclusive and the process tests alone ta
 suspect is QEMU 7.2's multi-threaded emulation of the kernel's code patching for tracepoints. That is not confirmed, and a fault of the agent is not excluded. Try `-smp 1` first.
 
 **One test had a race of its own.** It paused an idle agent for 1.5 s and expected a stall, which counts from the agent's next deadline, up to 1 s later. It now pauses for 3 s.
+
+## Twelve workers
+
+Migration, vhost-user and overload added about 25 minutes of serial cluster tests, which eight workers would have needed 17 minutes for (extrapolated). With twelve, the
+process tests took 632 s and the whole run 1,267 s, once, with other load during the first half. No test failed for the routing lock.
+
+Two tests had races of their own. One sent a datagram before a restarted agent had attached its VM. The other deleted a device whose name the development
+cluster manages, and the cluster created it again. The first guess, that the cluster does so only when it first sees the VM, was wrong: it retries for as long as its
+own attempt has failed. The test now uses a name that the cluster leaves alone.
+
+A precompiled header was considered, since compilation limited the work. In 16 random files the front end took 58% of the time. It was not tried, because
+its absolute paths would probably cost the compiler cache its hits across checkouts.

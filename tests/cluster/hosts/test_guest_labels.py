@@ -231,15 +231,12 @@ def test_clone_behind_a_switch_gets_no_reply_of_a_labeled_guest(cluster, create_
 @mark_known_bug("W16", "without a guest_id, a clone on a new device uses the VM's gateway")
 @on_one_path
 def test_clone_of_a_guest_without_a_label_is_refused(cluster, create_guest):
-    guest = create_guest("veth7", FIRST_MAC_ADDRESS)
-    declare_guest(cluster, None, "veth7")
+    guest = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
+    declare_guest(cluster, None)
     flow = guest.open_flow()
-    # The development cluster creates a device that is missing when it first sees the VM.
-    declare_vm(cluster, "later", "10.0.0.10", "port1")
-    wait_for_guest(cluster, "later")
 
-    run_ip_commands(cluster, "host-0", "link delete veth7")
-    clone = create_guest("veth7", FIRST_MAC_ADDRESS)
+    run_ip_commands(cluster, "host-0", f"link delete {INTERFACE}")
+    clone = create_guest(INTERFACE, FIRST_MAC_ADDRESS)
     clone_flow = clone.create_flow()
     is_accepted = any(clone_flow.passes_request(timeout=0.5) for _ in range(40))
 
