@@ -1,15 +1,76 @@
 # Where the region's time goes
 
+The job is all of `scenarios/region/peak.yaml`: 3,000 hosts, 16 borders and 1.51 million offered connections/s, in user space with bundled packets.
+[docs/performance.md](../../docs/performance.md#the-region-on-one-machine) has the medians. Each section's runs had a machine of their own, and
+figures of different machines cannot be compared.
+
+## Commit fa8d80bf against 04b62d61
+
 ```sh
-bench/region/time_budget.py --hosts-per-process 300
+bench/region/time_budget.py --warmup 70 --duration 15 --hosts-per-process 250 \
+    --border-argument=--batch-interval=700us --agent-argument=--batch-interval=300us
 ```
 
-The job is all of `scenarios/region/peak.yaml`: 3,000 hosts, 16 borders and 1.51 million offered connections/s, in user space with bundled packets.
-[docs/performance.md](../../docs/performance.md#the-region-on-one-machine) has the rates. **No run carried the peak**, and the two machines disagree.
+The commits alternated on one otherwise idle 32-core AMD EPYC virtual machine with 32 MB of L3. Both used the script of fa8d80bf, with `--build`
+for their own programs. The rows are all runs, in order. No connection failed, and steal time was at most 1%.
+
+| Commit | Connections/s | Per NAT core | Live, millions | Refused | Set-up p50; p99; p99.9 | Agents' cores | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 04b62d61 | 1,351,000 | 70,400 | 22.6 | 10.5% | 9.7 ms; 1.1 s; 3.1 s | 12.3 | 190 `double_bound` |
+| fa8d80bf | 1,502,000 | 84,100 | 24.8 | 0.5% | 3.6 ms; 12 ms; 1.0 s | 10.6 | 0 |
+| 04b62d61 | 1,418,000 | 75,100 | 24.6 | 6.1% | 8.6 ms; 1.1 s; 3.1 s | 11.8 | 0 |
+| fa8d80bf | 1,510,000 | 83,100 | 25.2 | 0 | 4.0 ms; 10 ms; 15 ms | 10.8 | 0 |
+| 04b62d61 | 1,497,000 | 81,000 | 25.0 | 0.9% | 4.6 ms; 49 ms; 1.0 s | 11.3 | 0 |
+| fa8d80bf | 1,479,000 | 82,000 | 24.9 | 2.0% | 3.6 ms; 29 ms; 1.0 s | 10.8 | 0 |
+
+**The later commit is not slower with these settings.** Its median rate is 6% higher, with overlapping ranges and a ceiling at the offered rate.
+Its median per NAT core is 11% higher, but 04b62d61 improved with each run, and the last pair differs by only 1%. One run carried the peak
+without a refusal, and none met the set-up p99 of 5 ms. Cells below are medians.
+
+| | fa8d80bf | 04b62d61 |
+| --- | --- | --- |
+| 12 agent processes: cores; µs per established connection | 10.8; 7.2 | 11.8; 8.3 |
+| An agent's time: user, kernel, run queue, asleep | 67%, 23%, 0%, 10% | 79%, 18%, 0%, 3% |
+| Borders: cores; user, kernel, run queue, asleep | 6.0; 8%, 22%, 34%, 37% | 5.8; 8%, 20%, 31%, 42% |
+| Controllers and etcd: cores | 1.2 | 1.2 |
+| Simulator: cores | 8.0 | 7.8 |
+| The machine: idle | 18% | 16% |
+
+### An agent's profile
+
+`perf record -F 999 -p PID -- sleep 5` took 4,832 samples of the agent process with the most CPU time, starting 8 s before the end of the warm-up
+in the second run of fa8d80bf. Shares include inlined functions and exclude other callees. These 15 symbols have 59% of the samples.
+
+| Symbol | Share |
+| --- | --- |
+| `nat::translate_outbound` | 15.4% |
+| `nat::translate_inbound` | 8.6% |
+| `_copy_from_iter` (kernel) | 4.6% |
+| `nat::open_flow` for TCP | 4.2% |
+| `nat::Sweep::sweep_buckets` | 4.1% |
+| `_copy_to_iter` (kernel) | 3.3% |
+| `nat::translate_known_packet`, direction 0 | 3.2% |
+| `agent::AgentCore::identify_senders` | 2.7% |
+| `_raw_spin_unlock_irq` (kernel) | 2.0% |
+| `nat::translate_known_packet`, direction 1 | 1.9% |
+| `nat::free_moved_record` | 1.9% |
+| `nat::NewFlowPrefetcher::prefetch_tuple` | 1.9% |
+| `nat::NewFlowPrefetcher::prefetch_range` | 1.8% |
+| `agent::AgentCore::read_tunnel_datagram` | 1.6% |
+| `__memmove_avx_unaligned_erms` | 1.5% |
+
+### Violations
+
+All 190 violations of the first run of 04b62d61 were `double_bound`, and the script prints only the first. In it, a UDP socket took the tuple of another
+socket **of the same VM**, whose flow had been idle for 36.6 s of its timeout of 120 s.
+
+That matches [documented behavior](../../docs/flows.md): a VM that is out of ports reuses the port of its own short or unanswered UDP flow after 30 s
+(`kMinEvictionAgeMs`). `BindingChecker::check_takeover` has no such exception, in either commit, so fa8d80bf can report the same.
+This cause is inferred from the code and one example. It was not reproduced, and the other 189 were not seen.
 
 ## Commit 1200343c
 
-It alternated three times with release 0.1.0 on one otherwise idle 32-core AMD EPYC virtual machine, for 30 s after a warm-up of 75 s. That machine was slow:
+With 300 hosts per process and the default intervals, it alternated three times with release 0.1.0 on one otherwise idle 32-core AMD EPYC virtual machine, for 30 s after a warm-up of 75 s. That machine was slow:
 0.1.0 needed 9.6 agent cores where it needs 5.8 on others, and refused connections too. Cells are measured medians.
 
 | | 1200343c | 0.1.0 |
@@ -37,18 +98,15 @@ Each row is one run of 12 s after a warm-up of 70 s.
 | 250 | 700, 300 µs | 1,491,000 | 78,000 | 1.3% | 65 ms | 12.0; 0% |
 | 200, sharing the borders' CPUs | 700, 400 µs | 1,421,000 | 81,700 | 6.3% | 1.1 s | 11.0; 25% |
 
-The second run, with 3% of steal time, reported 69 violations. **Their kind was not recorded**, and the script now prints it. No other run had any.
+The second run, with 3% of steal time, reported 69 violations. **Their kind was not recorded**, and the script now prints it. The other three runs had none.
 Before these changes, release 0.2.0 established 822,000/s and commit 40b7fee8 780,000/s, with 200 hosts per process on a third machine.
 
-## Why the later commit was slower is not known
+## What remains unknown
 
-The agents are the limit in every run, and nothing waits for a disk or the control plane. The earlier commit's profile at full size was mostly cache misses in
-the translator's prefetch stages and lookups, with a sixth in the kernel. The later commit has none at full size.
+- Why 1200343c established only 852,000/s. Its machine was slow, it had ten agent processes instead of twelve, and the translator changed again
+  before fa8d80bf. No run separates these causes. Overload also has costs of its own: admission control was about a tenth of a starved agent's
+  time, and each dropped SYN returns three times.
+- What fa8d80bf reaches with 300 hosts per process and the default intervals, beside 0.1.0, or for longer than 15 s.
+- Whether the refusals of fa8d80bf come from admission control or from a lack of ports. The script does not print their reasons.
 
-- On a busy Intel machine with 300 MB of L3, a tenth of the region got cheaper between the two commits: from 5.6 µs per connection to between 2.8 and 4.1.
-- A machine that is 1.6 times slower, as 0.1.0's cost suggests, would take 1,393,000 to about 870,000. That fits, but only if the translator's later gains vanish with 32 MB of L3
-  or are spent in overload.
-- Overload has costs of its own. Admission control walks every VM's counters and limits, which was about a tenth of a starved agent's time, and each dropped SYN returns three times.
-
-**Next.** Run both commits on one machine, profile the later one at full size, and try 250 hosts per process, since a quarter of the machine is idle.
 [region-packet-path.md](../decisions/region-packet-path.md) has the roofline and each change's gain.
