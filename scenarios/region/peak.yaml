@@ -1,6 +1,6 @@
 # The whole region at peak: 1.5 million new connections/s, 25 million live. The warm-up outlasts the
 # reuse delay, so holds expire and ports are reused throughout the measured time.
-# On one machine, pass --hosts-per-process 300. docs/performance.md has what 32 cores reach.
+# On one machine, pass --hosts-per-process 250. docs/performance.md has the other options, and what 32 cores reach.
 name: region-peak
 seed: 1
 duration: 30s
