@@ -31,7 +31,8 @@ enum class Feature : std::uint8_t {
   GuestIds = 12,
   /// The log has the long holds of streams, and leases carry them.
   LongHolds = 13,
-  /// Nodes have zones, and a fence may lack the borders of a whole zone.
+  /// Nodes have zones, a fence may lack the borders of a whole zone, and an evacuated VM takes over
+  /// its quarantined blocks.
   Zones = 15,
 };
 
