@@ -1,17 +1,14 @@
 """The libvirt hook's schedule of retries, on a simulated clock."""
 
-import sys
 import types
 
-from attachments import LIBVIRT_HOOK
+from blocknat_connector.libvirt import declarations, hook
+from blocknat_connector.libvirt.guests import Guest
 
 
 def test_migrated_guest_whose_name_is_taken_is_declared_when_the_wait_ends(tmp_path, monkeypatch):
-    hook = types.ModuleType("blocknat_hook")
-    monkeypatch.setitem(sys.modules, hook.__name__, hook)
-    exec(LIBVIRT_HOOK.read_text(), hook.__dict__)
     clock = types.SimpleNamespace(time=0.0)
-    guest = hook.Guest("web", "vnet0", "bn-0", "shop", "10.0.0.5", "169.254.1.1", "running (migrated)")
+    guest = Guest("web", "vnet0", "bn-0", "shop", "10.0.0.5", "169.254.1.1", "running (migrated)")
 
     def advance_clock(duration):
         clock.time += duration
@@ -23,11 +20,12 @@ def test_migrated_guest_whose_name_is_taken_is_declared_when_the_wait_ends(tmp_p
             (tmp_path / "owner").write_text("")
         return name != "web"
 
-    monkeypatch.setattr(hook, "time", types.SimpleNamespace(monotonic=lambda: clock.time, sleep=advance_clock))
-    monkeypatch.setattr(hook, "discard_notifications", lambda _notifications: False)
-    monkeypatch.setattr(hook.Declarations, "try_name", try_name)
-    monkeypatch.setattr(hook.Declarations, "find_suspended_vm", lambda _declarations, _guest: None)
-    monkeypatch.setattr(hook.Declarations, "claim_vm", lambda _declarations, _command, _guest: False)
+    for module in hook, declarations:
+        monkeypatch.setattr(module, "time", types.SimpleNamespace(monotonic=lambda: clock.time, sleep=advance_clock))
+    monkeypatch.setattr(hook.DeviceNotifications, "discard_notifications", lambda _notifications: False)
+    monkeypatch.setattr(declarations.Declarations, "try_name", try_name)
+    monkeypatch.setattr(declarations.Declarations, "find_suspended_vm", lambda _declarations, _guest: None)
+    monkeypatch.setattr(declarations.Declarations, "claim_vm", lambda _declarations, _command, _guest: False)
     monkeypatch.setattr(hook.MigrationEvents, "start_listening", lambda _events: None)
     monkeypatch.setattr(hook.HostReconciler, "reconcile_host", lambda self: self.declarations.create_vm(guest))
 
