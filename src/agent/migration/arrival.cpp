@@ -73,6 +73,7 @@ void Arrival::update_move(const proto::HostMove& move, MonotonicTime current_tim
   }
   *state_.mutable_peer() = move.peer();
   vm_name_ = move.move().destination().name();
+  source_vm_id_ = move.move().source().attachment_id();
   is_transferred_ = move.move().transfer_sequence() != 0;
   if (std::exchange(is_declared_, move.move().is_declared()) != is_declared_) {
     unanswered_count_ = local_guest_address_ != 0 ? unanswered_count_ : 0;
@@ -287,7 +288,8 @@ void Arrival::accept_final_slice(const nat::Vm& vm, proto::FlowSlice& slice,
     }
   }
   nat::LongHoldTable& long_holds = translator.get_long_holds();
-  long_holds.set_successor(slice.hold_owner(), nat::get_hold_owner(vm.get_tables().get_state()));
+  long_holds.set_successor(nat::make_hold_owner(source_vm_id_, slice.guest_generation()),
+                           nat::get_hold_owner(vm.get_tables().get_state()));
   // The transfer of their blocks reports them.
   translator.import_long_holds(decode_sealed_holds(slice), current_time);
   state_.set_guest_address(slice.guest_address());

@@ -84,6 +84,7 @@ class Arrival {
   Services& services_;
   State state_;
   std::string vm_name_;
+  std::uint64_t source_vm_id_ = 0;
   bool is_declared_ = false;
   bool is_transferred_ = false;
   std::uint64_t local_guest_address_ = 0;

@@ -262,7 +262,7 @@ void Departure::export_slice(MonotonicTime current_time) {
 void Departure::finish_slice(const nat::Vm& vm, proto::FlowSlice& slice) const {
   slice.set_is_final(true);
   *slice.mutable_leases() = state_.leases();
-  slice.set_hold_owner(nat::get_hold_owner(vm.get_tables().get_state()));
+  slice.set_guest_generation(vm.get_tables().get_state().guest_generation);
 }
 
 /// Adds the next long holds of the sealed leases to `slice`. Returns true if none is left.

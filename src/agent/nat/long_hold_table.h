@@ -12,9 +12,13 @@
 
 namespace blocknat::nat {
 
+inline std::uint64_t make_hold_owner(std::uint64_t vm_id, std::uint32_t guest_generation) {
+  return combine_hashes(vm_id, guest_generation) | 1;
+}
+
 /// Returns the LongHold::owner that stands for the VM's current guest.
 inline std::uint64_t get_hold_owner(const flow::VmState& state) {
-  return combine_hashes(state.vm_id, state.guest_generation) | 1;
+  return make_hold_owner(state.vm_id, state.guest_generation);
 }
 
 /// The owner of no hold.
