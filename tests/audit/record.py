@@ -141,12 +141,16 @@ class Record:
 
     @functools.cached_property
     def bindings(self):
-        """Every Binding, in the order of `first_arrival`."""
+        """Every Binding, in the order of `first_arrival`.
+
+        A reboot erases the host's flow table, so a flow that gets the same endpoint again has a new Binding.
+        """
         bindings = {}
         for packet in self.server_packets:
             if departure := self.find_departure(packet):
                 flow_id, time = departure
-                binding = bindings.setdefault((flow_id, packet.source), Binding(
+                reboot_count = sum(start < time for start, _ in self.get_client_intervals("dead_node", flow_id[0]))
+                binding = bindings.setdefault((flow_id, packet.source, reboot_count), Binding(
                     flow_id, packet.protocol, packet.source, packet.destination, time, time, packet.time))
                 binding.last_departure = max(binding.last_departure, time)
         return list(bindings.values())

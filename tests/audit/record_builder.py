@@ -90,6 +90,13 @@ class RecordBuilder:
         self.add_flow_log_entry(logged_client or client, port, public, protocol)
         return self.add_result(client, port, start, start + request_count / 10, outcome, True, protocol)
 
+    def add_resumed_flow(self, start, request_count=1):
+        """Client 1's TCP flow of time 100 sends again at 102. Another of its flows uses that tuple from `start`."""
+        self.add_flow(1, 2002, 1025, start, "tcp", request_count)
+        self.add_request(1, 2001, (PUBLIC_ADDRESS, 1025), 102, "tcp", tag=Tag(1, 2001, 1, Kind.REQUEST, Mode.LONG))
+        self.record.server_packets.sort(key=lambda packet: packet.time)
+        return self
+
     def add_lossy_flow(self, lost_count):
         return self.add_flow(1, 2002, 1026, 100, request_count=50, lost_indexes=range(5, 5 + lost_count))
 

@@ -54,6 +54,11 @@ VIOLATIONS = {
     "tuple_of_a_live_flow": ("check_tuple_reuse", lambda builder: builder.add_flow(1, 2002, 1024, 101.9)),
     "tuple_of_a_rebooted_host": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9).add_event(
         "dead_node", node="host-1", clients=[1], start=100.5, end=101)),
+    "tuple_of_a_flow_that_resumes": ("check_tuple_reuse", lambda builder: builder.add_resumed_flow(101.5)),
+    "tuple_of_a_flow_that_resumes_after_another_reboot": ("check_tuple_reuse", lambda builder: builder.add_resumed_flow(
+        101.5).add_event("dead_node", node="host-2", clients=[2], start=100.5, end=101)),
+    "live_tuple_after_a_reboot": ("check_tuple_reuse", lambda builder: builder.add_resumed_flow(101.5, 10).add_event(
+        "dead_node", node="host-1", clients=[1], start=100.5, end=101)),
     "held_udp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1024, 103.9)),
     "held_tcp_tuple": ("check_tuple_reuse", lambda builder: builder.add_flow(2, 2002, 1025, 101.9, "tcp")),
     "hold_not_restarted": ("check_hold_restart", lambda builder: builder.add_fault_free_stream().add_flow(
@@ -250,6 +255,8 @@ PERMITTED_CHANGES = {
     "quarantined_block_without_id": lambda builder: builder.add_leases(
         CONTROLLERS[0], 104, [Lease(0, PUBLIC_ADDRESS, 4096, 64, state="quarantined")]),
     "own_tuple_after_reboot": lambda builder: builder.add_flow(1, 2002, 1024, 101.9).add_event(
+        "dead_node", node="host-1", clients=[1], start=100.5, end=101),
+    "same_endpoint_after_reboot": lambda builder: builder.add_resumed_flow(101.5).add_event(
         "dead_node", node="host-1", clients=[1], start=100.5, end=101),
     "own_tuple_after_close": lambda builder: builder.add_flow(1, 2002, 1025, 100.2, "tcp"),
     "loss_during_user_space_pause": lambda builder: builder.add_lossy_flow(30).add_pause(
