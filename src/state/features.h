@@ -34,6 +34,10 @@ enum class Feature : std::uint8_t {
   /// Nodes have zones, a fence may lack the borders of a whole zone, and an evacuated VM takes over
   /// its quarantined blocks.
   Zones = 15,
+  /// The state has tenants and VM limits, and agents enforce the region's and the tenants' rules.
+  OperatorPolicy = 16,
+  /// The state has address pools, whose prefixes borders announce.
+  AddressPools = 17,
 };
 
 struct FeatureDefinition {
@@ -56,6 +60,11 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
     {.feature = Feature::GuestIds, .name = "guest_ids", .concerns_agents = true},
     {.feature = Feature::LongHolds, .name = "long_holds", .concerns_borders = true},
     {.feature = Feature::Zones, .name = "zones", .concerns_borders = true},
+    {.feature = Feature::OperatorPolicy,
+     .name = "operator_policy",
+     .concerns_borders = true,
+     .concerns_agents = true},
+    {.feature = Feature::AddressPools, .name = "address_pools", .concerns_borders = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {

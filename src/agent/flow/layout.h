@@ -200,12 +200,26 @@ struct AddressPrefix {
   constexpr bool contains_address(uint32_t other) const { return ((address ^ other) & mask) == 0; }
 };
 
+/// What a matching rule means. See is_destination_denied.
+enum class RuleKind : uint8_t {
+  /// Refuses only new flows. Release 0.2.0 has no other kind.
+  GatewayDenial,
+  RegionDenial,
+  /// Cancels every RegionDenial.
+  Exemption,
+  TenantDenial,
+  /// If a VM has such rules, a destination must match one.
+  TenantAllowance,
+};
+
 struct DeniedDestination {
   AddressPrefix prefix;
   uint16_t first_port;
   uint16_t last_port;
-  /// 0 for every protocol.
-  uint8_t protocol;
+  /// 0 for every protocol. `kind` shares the byte, because release 0.2.0 leaves any value in the
+  /// padding.
+  uint8_t protocol : 5;
+  RuleKind kind : 3 = RuleKind::GatewayDenial;
 
   constexpr bool operator==(const DeniedDestination&) const = default;
 };

@@ -36,6 +36,14 @@ enum class RefusalReason : uint8_t {
 };
 
 /// Every event but Created ends the flow.
-enum class FlowEvent : uint8_t { Created, Closed, Reset, IdleTimeout, VmRemoved, LeaseLost };
+enum class FlowEvent : uint8_t {
+  Created,
+  Closed,
+  Reset,
+  IdleTimeout,
+  VmRemoved,
+  LeaseLost,
+  Denied
+};
 
 }  // namespace blocknat::flow

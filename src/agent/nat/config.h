@@ -76,6 +76,14 @@ struct PoolStatus {
   bool operator==(const PoolStatus&) const = default;
 };
 
+/// Lowers the limits of one VM below those of its GatewayConfig. 0 leaves a limit as it is.
+struct TrafficLimits {
+  std::uint32_t max_ports = 0;
+  std::uint32_t max_flows = 0;
+  std::uint32_t max_connection_rate = 0;
+  std::uint32_t max_kbit_per_second = 0;
+};
+
 struct VmConfig {
   VmId id;
   GatewayId gateway_id;
@@ -91,6 +99,7 @@ struct VmConfig {
   bool has_declared_guest = false;
   /// The guest's default gateway, for which the translator answers echo requests.
   Ipv4Address next_hop;
+  TrafficLimits limits;
 };
 
 /// How a move (S13) restricts a VM.

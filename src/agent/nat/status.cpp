@@ -23,9 +23,9 @@ std::string_view to_string(FlowState state) {
 }
 
 std::string_view to_string(FlowEvent event) {
-  constexpr std::string_view kNames[] = {"created",      "closed",     "reset",
-                                         "idle_timeout", "vm_removed", "lease_lost"};
-  static_assert(std::size(kNames) == static_cast<std::size_t>(FlowEvent::LeaseLost) + 1);
+  constexpr std::string_view kNames[] = {"created",    "closed",     "reset", "idle_timeout",
+                                         "vm_removed", "lease_lost", "denied"};
+  static_assert(std::size(kNames) == static_cast<std::size_t>(FlowEvent::Denied) + 1);
   return kNames[static_cast<std::size_t>(event)];
 }
 

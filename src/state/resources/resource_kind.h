@@ -47,6 +47,34 @@ struct ResourceTraits<proto::Vm> {
   static auto& select_field(proto::ResourceChange& change) { return *change.mutable_vm(); }
 };
 
+template <>
+struct ResourceTraits<proto::Tenant> {
+  static constexpr proto::ResourceKind kKind = proto::RESOURCE_KIND_TENANT;
+  static constexpr std::size_t kMaxCount = 50'000;
+  static const auto& get_table(const ResourceSet& resources) { return resources.get_tenants(); }
+  static auto& select_field(proto::ResourceChange& change) { return *change.mutable_tenant(); }
+};
+
+template <>
+struct ResourceTraits<proto::VmLimit> {
+  static constexpr proto::ResourceKind kKind = proto::RESOURCE_KIND_VM_LIMIT;
+  static constexpr std::size_t kMaxCount = 100'000;
+  static const auto& get_table(const ResourceSet& resources) { return resources.get_vm_limits(); }
+  static auto& select_field(proto::ResourceChange& change) { return *change.mutable_vm_limit(); }
+};
+
+template <>
+struct ResourceTraits<proto::AddressPool> {
+  static constexpr proto::ResourceKind kKind = proto::RESOURCE_KIND_ADDRESS_POOL;
+  static constexpr std::size_t kMaxCount = 64;
+  static const auto& get_table(const ResourceSet& resources) {
+    return resources.get_address_pools();
+  }
+  static auto& select_field(proto::ResourceChange& change) {
+    return *change.mutable_address_pool();
+  }
+};
+
 /// Returns the singular name of `kind`, such as "gateway".
 std::string_view get_kind_name(proto::ResourceKind kind);
 

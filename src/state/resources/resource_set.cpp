@@ -16,11 +16,11 @@ const VmUidSet& find_vm_uids(const auto& index, std::uint32_t owner_uid) {
   return entry == index.end() ? empty_set : *entry->second;
 }
 
-void erase_vm_uid(auto& index, std::uint32_t owner_uid, std::uint64_t vm_uid) {
-  auto& vm_uids = index[owner_uid].get_mutable();
-  vm_uids.erase(vm_uid);
-  if (vm_uids.empty()) {
-    index.erase(owner_uid);
+void erase_uid(auto& index, const auto& owner, auto uid) {
+  auto& uids = index[owner].get_mutable();
+  uids.erase(uid);
+  if (uids.empty()) {
+    index.erase(owner);
   }
 }
 
@@ -55,6 +55,15 @@ ResourceSet::ResourceSet(const proto::ResourceSnapshot& snapshot)
   }
   for (const auto& gateway : snapshot.gateways()) {
     put_gateway(gateway);
+  }
+  for (const auto& tenant : snapshot.tenants()) {
+    tenants_.put(tenant);
+  }
+  for (const auto& vm_limit : snapshot.vm_limits()) {
+    vm_limits_.put(vm_limit);
+  }
+  for (const auto& pool : snapshot.address_pools()) {
+    address_pools_.put(pool);
   }
   for (const auto& vm : snapshot.vms()) {
     put_vm(vm);
@@ -116,6 +125,18 @@ std::vector<const proto::Vm*> ResourceSet::list_vms(const VmUidSet& vm_uids) con
   return vms;
 }
 
+std::vector<const proto::Gateway*> ResourceSet::list_tenant_gateways(
+    const std::string& tenant) const {
+  std::vector<const proto::Gateway*> gateways;
+  if (const auto entry = gateway_uids_by_tenant_.find(tenant);
+      entry != gateway_uids_by_tenant_.end()) {
+    for (const std::uint32_t gateway_uid : *entry->second) {
+      gateways.push_back(gateways_.find_by_uid(gateway_uid));
+    }
+  }
+  return gateways;
+}
+
 const proto::Gateway* ResourceSet::find_address_gateway(std::uint32_t address) const {
   const auto entry = gateway_uid_by_address_.find(address);
   return entry == gateway_uid_by_address_.end() ? nullptr : gateways_.find_by_uid(entry->second);
@@ -143,6 +164,18 @@ void ResourceSet::apply_change(const proto::ResourceChange& change) {
       last_uids_.vm = std::max({last_uids_.vm, change.vm().uid(), change.vm().attachment_id(),
                                 change.vm().announced_destination().attachment_id()});
       break;
+    case proto::ResourceChange::kTenant:
+      tenants_.put(change.tenant());
+      last_uids_.gateway = std::max(last_uids_.gateway, change.tenant().uid());
+      break;
+    case proto::ResourceChange::kVmLimit:
+      vm_limits_.put(change.vm_limit());
+      last_uids_.vm = std::max(last_uids_.vm, change.vm_limit().uid());
+      break;
+    case proto::ResourceChange::kAddressPool:
+      address_pools_.put(change.address_pool());
+      last_uids_.gateway = std::max(last_uids_.gateway, change.address_pool().uid());
+      break;
     case proto::ResourceChange::kDeletion:
       delete_resource(change.deletion());
       break;
@@ -169,6 +202,9 @@ proto::ResourceSnapshot ResourceSet::export_snapshot_without_vms() const {
   snapshot.mutable_borders()->Add(borders_.begin(), borders_.end());
   snapshot.mutable_hosts()->Add(hosts_.begin(), hosts_.end());
   snapshot.mutable_gateways()->Add(gateways_.begin(), gateways_.end());
+  snapshot.mutable_tenants()->Add(tenants_.begin(), tenants_.end());
+  snapshot.mutable_vm_limits()->Add(vm_limits_.begin(), vm_limits_.end());
+  snapshot.mutable_address_pools()->Add(address_pools_.begin(), address_pools_.end());
 
   snapshot.set_last_border_uid(last_uids_.border);
   snapshot.set_last_host_uid(last_uids_.host);
@@ -201,6 +237,7 @@ void ResourceSet::put_gateway(const proto::Gateway& gateway) {
   proto::Gateway complete_gateway = gateway;
   complete_gateway.set_stream_reuse_delay_ms(to_milliseconds(get_stream_reuse_delay(gateway)));
   gateways_.put(complete_gateway);
+  gateway_uids_by_tenant_[gateway.tenant()].get_mutable().insert(gateway.uid());
   for (const std::uint32_t address : gateway.addresses()) {
     gateway_uid_by_address_[address] = gateway.uid();
   }
@@ -225,6 +262,7 @@ void ResourceSet::unindex_gateway(std::string_view name) {
   if (gateway == nullptr) {
     return;
   }
+  erase_uid(gateway_uids_by_tenant_, gateway->tenant(), gateway->uid());
   for (const std::uint32_t address : gateway->addresses()) {
     // An earlier change of the same set may have moved the address to another gateway.
     if (find_address_gateway(address) == gateway) {
@@ -235,10 +273,10 @@ void ResourceSet::unindex_gateway(std::string_view name) {
 
 void ResourceSet::unindex_vm(std::string_view name) {
   if (const proto::Vm* vm = vms_.find_by_name(name)) {
-    erase_vm_uid(vm_uids_by_host_, vm->host_uid(), vm->uid());
-    erase_vm_uid(vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
+    erase_uid(vm_uids_by_host_, vm->host_uid(), vm->uid());
+    erase_uid(vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
     if (vm->suspended()) {
-      erase_vm_uid(suspended_vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
+      erase_uid(suspended_vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
     }
   }
 }
@@ -261,6 +299,15 @@ void ResourceSet::delete_resource(const proto::ResourceReference& reference) {
       }
       unindex_vm(reference.name());
       vms_.erase(reference.name());
+      break;
+    case proto::RESOURCE_KIND_TENANT:
+      tenants_.erase(reference.name());
+      break;
+    case proto::RESOURCE_KIND_VM_LIMIT:
+      vm_limits_.erase(reference.name());
+      break;
+    case proto::RESOURCE_KIND_ADDRESS_POOL:
+      address_pools_.erase(reference.name());
       break;
     default:
       break;

@@ -15,8 +15,8 @@ namespace blocknat {
 struct UidCounters {
   std::uint32_t border = 0;
   std::uint32_t host = 0;
-  std::uint32_t gateway = 0;
-  std::uint64_t vm = 0;  ///< Shared by VM UIDs and attachment IDs.
+  std::uint32_t gateway = 0;  ///< Shared by gateways, tenants and address pools.
+  std::uint64_t vm = 0;       ///< Shared by VM UIDs, attachment IDs and VM limits.
 };
 
 using VmUidSet = boost::container::flat_set<std::uint64_t>;
@@ -37,6 +37,9 @@ class ResourceSet {
   const ResourceTable<proto::Host>& get_hosts() const { return hosts_; }
   const ResourceTable<proto::Gateway>& get_gateways() const { return gateways_; }
   const ResourceTable<proto::Vm>& get_vms() const { return vms_; }
+  const ResourceTable<proto::Tenant>& get_tenants() const { return tenants_; }
+  const ResourceTable<proto::VmLimit>& get_vm_limits() const { return vm_limits_; }
+  const ResourceTable<proto::AddressPool>& get_address_pools() const { return address_pools_; }
   const UidCounters& get_last_uids() const { return last_uids_; }
 
   const VmUidSet& get_host_vm_uids(std::uint32_t host_uid) const;
@@ -44,6 +47,7 @@ class ResourceSet {
   const VmUidSet& get_suspended_vm_uids(std::uint32_t gateway_uid) const;
   /// Returns the VMs with `vm_uids`, and starts loading all of them into the CPU cache.
   std::vector<const proto::Vm*> list_vms(const VmUidSet& vm_uids) const;
+  std::vector<const proto::Gateway*> list_tenant_gateways(const std::string& tenant) const;
   /// Returns the gateway that declares the public `address`, or nullptr.
   const proto::Gateway* find_address_gateway(std::uint32_t address) const;
 
@@ -81,6 +85,9 @@ class ResourceSet {
   ResourceTable<proto::Host> hosts_;
   ResourceTable<proto::Gateway> gateways_;
   ResourceTable<proto::Vm> vms_;
+  ResourceTable<proto::Tenant> tenants_;
+  ResourceTable<proto::VmLimit> vm_limits_;
+  ResourceTable<proto::AddressPool> address_pools_;
   /// If present, `vms_` and its indexes are empty.
   std::optional<EncodedVms> opaque_vms_;
   UidCounters last_uids_;
@@ -88,6 +95,8 @@ class ResourceSet {
   VmIndex vm_uids_by_gateway_;
   VmIndex suspended_vm_uids_by_gateway_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> gateway_uid_by_address_;
+  boost::unordered_flat_map<std::string, CopyOnWrite<boost::container::flat_set<std::uint32_t>>>
+      gateway_uids_by_tenant_;
 };
 
 }  // namespace blocknat
