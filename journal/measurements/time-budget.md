@@ -65,8 +65,7 @@ All 190 violations of the first run of 04b62d61 were `double_bound`, and the scr
 socket **of the same VM**, whose flow had been idle for 36.6 s of its timeout of 120 s.
 
 That matches [documented behavior](../../docs/flows.md): a VM that is out of ports reuses the port of its own short or unanswered UDP flow after 30 s
-(`kMinEvictionAgeMs`). `BindingChecker::check_takeover` has no such exception, in either commit, so fa8d80bf can report the same.
-This cause is inferred from the code and one example. It was not reproduced, and the other 189 were not seen.
+(`kMinEvictionAgeMs`). The checker [lacked that rule](../bugs/tests/N500-checker-ignores-evictions.md).
 
 ## Commit 1200343c
 

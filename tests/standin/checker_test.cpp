@@ -347,6 +347,38 @@ TEST_F(BindingCheckerTest, AnsweredDnsTupleIsFreeEarlyOnlyForItsOwnVm) {
   EXPECT_EQ(violations, (ViolationCounts{.double_bound = 2, .early_reuse = 1}));
 }
 
+/// Returns the violations when a socket of `next_vm` takes the tuple of a flow of VM 0 that has
+/// sent packets for `length`, and has then been idle for `idle_time`.
+ViolationCounts evict_flow(Protocol protocol, Tick length, Tick idle_time, std::uint32_t next_vm) {
+  Plan plan = make_test_plan(kTraffic);
+  plan.scenario.groups[0].gateway_settings.set_udp_timeout_ms(120'000);
+  plan.scenario.groups[0].gateway_settings.set_icmp_timeout_ms(60'000);
+  plan.vms[1].host = plan.vms[0].host;
+  TrafficStatistics statistics;
+  BindingChecker checker{plan, 1024, 0, statistics};
+  const auto send_packet = [&](std::uint32_t vm, std::uint16_t port, Tick tick, bool is_opening) {
+    Packet packet = make_outbound_packet(plan, {vm, 0, port, protocol}, tick);
+    packet.source = {get_public_address(0), 2048};
+    packet.tag.flags = is_opening ? FlowTag::kOpening : 0;
+    checker.check_packet(packet, tick);
+  };
+  send_packet(0, 5000, 100, true);
+  send_packet(0, 5000, 100 + length, false);
+  send_packet(next_vm, 5001, 100 + length + idle_time, true);
+  return statistics.violations.counts;
+}
+
+TEST(EvictionCheckTest, VmMayEvictOnlyItsOwnShortDatagramFlowAfter30Seconds) {
+  const ViolationCounts expected{.double_bound = 1};
+  for (const Protocol protocol : {Protocol::Udp, Protocol::Icmp}) {
+    EXPECT_EQ(evict_flow(protocol, 2000, 30'000, 0), ViolationCounts{});
+    EXPECT_EQ(evict_flow(protocol, 2000, 29'999, 0), expected);
+    EXPECT_EQ(evict_flow(protocol, 2001, 30'000, 0), expected);
+    EXPECT_EQ(evict_flow(protocol, 2000, 30'000, 1), expected);
+  }
+  EXPECT_EQ(evict_flow(Protocol::Tcp, 2000, 30'000, 0), expected);
+}
+
 TEST(TupleTableTest, RemovesExactlyTheExpiredEntries) {
   TupleTable<Binding> table(1000);
   Random random(1);

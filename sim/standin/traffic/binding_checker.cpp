@@ -14,6 +14,10 @@ namespace {
 constexpr Tick kMaxSynInterval = 4000;
 /// A VM may reuse its tuple this long after the answer to its DNS query.
 constexpr Tick kAnsweredQueryHold = 500;
+/// A VM may evict its UDP or ICMP flow after this idle time, if the flow had no reply or lasted at
+/// most kMaxEvictedFlowLength.
+constexpr Tick kMinEvictionAge = 30'000;
+constexpr Tick kMaxEvictedFlowLength = 2000;
 
 std::array<Tick, 4> list_idle_timeouts(const proto::Gateway& gateway) {
   return {to_ticks(gateway.tcp_established_timeout_ms() * 1ms),
@@ -116,6 +120,7 @@ bool BindingChecker::check_packet(const Packet& packet, Tick current_tick) {
   if (is_new || !is_same_socket || static_cast<std::int32_t>(tag.serial - binding->serial) > 0) {
     Binding successor{
         .key = binding->key, .vm = tag.vm, .serial = tag.serial, .private_port = tag.private_port};
+    successor.start_tick = current_tick;
     update_binding(successor, packet);
     if (successor.expiry_tick <= current_tick + clock_tolerance_ ||
         (!is_new && !is_same_socket && is_overtaken(*binding, successor, packet, current_tick))) {
@@ -172,6 +177,19 @@ Tick BindingChecker::get_idle_timeout(const Binding& binding, Protocol protocol)
              : timeouts.idle_timeout_by_protocol[static_cast<int>(protocol)];
 }
 
+/// Returns the earliest tick at which the VM's other sockets may take the tuple of its live flow.
+Tick BindingChecker::get_own_reuse_tick(const Binding& binding, Protocol protocol) const {
+  if (binding.state == BindingState::Answered) {
+    return binding.answer_tick + kAnsweredQueryHold;
+  }
+  // The NAT saw the first packet before the server did, and the last one after the VM sent it.
+  const bool is_evictable =
+      protocol != Protocol::Tcp &&
+      (binding.state == BindingState::Opening ||
+       binding.send_tick <= binding.start_tick + kMaxEvictedFlowLength + clock_tolerance_);
+  return is_evictable ? binding.send_tick + kMinEvictionAge : kNever;
+}
+
 /// Returns true if `packet`, which alone makes up `flow`, can belong to an earlier flow of the VM
 /// than `binding`: it was delayed or closes its flow, and that flow can have ended before the NAT
 /// bound the other. Send times alone do not order the two, because a first packet may wait in the
@@ -194,8 +212,8 @@ bool BindingChecker::is_overtaken(const Binding& binding, const Binding& flow, c
       plan_.is_flow_exempt(tag.vm, get_public_address_index(packet.source.address), tag.observation,
                            current_tick + clock_tolerance_)) {
     end_tick = flow.send_tick;
-  } else if (flow.state == BindingState::Answered) {
-    end_tick = std::min(end_tick, flow.answer_tick + kAnsweredQueryHold);
+  } else {
+    end_tick = std::min(end_tick, get_own_reuse_tick(flow, packet.protocol));
   }
   return end_tick <= latest_bind_tick;
 }
@@ -210,8 +228,8 @@ void BindingChecker::check_takeover(const Binding& previous, const Packet& packe
   Tick end_tick = may_be_aborted && packet.protocol == Protocol::Tcp
                       ? previous.send_tick
                       : get_earliest_end_tick(previous);
-  if (previous.state == BindingState::Answered && previous.vm == packet.tag.vm) {
-    end_tick = std::min(end_tick, previous.answer_tick + kAnsweredQueryHold);
+  if (previous.vm == packet.tag.vm) {
+    end_tick = std::min(end_tick, get_own_reuse_tick(previous, packet.protocol));
   }
   const auto describe = [&] {
     return fmt::format(

@@ -35,6 +35,8 @@ struct alignas(32) Binding {
     std::uint32_t sequence;
     /// DNS: the earliest tick at which the server may have answered the latest query.
     Tick answer_tick;
+    /// Other protocols: when the server received the first packet.
+    Tick start_tick;
   };
   std::uint16_t private_port;
   BindingState state;
@@ -48,7 +50,8 @@ double estimate_binding_count(const Plan& plan);
 
 /// Checks P2 on the packets that servers receive: a public tuple serves one live flow at a time,
 /// and a tuple or a block changes hands only after its reuse delay. A VM may reuse its own tuple
-/// as soon as a TCP flow has closed, and shortly after a DNS query was answered. The NAT may shift
+/// as soon as a TCP flow has closed, shortly after a DNS query was answered, and when it may evict
+/// its own idle UDP or ICMP flow (docs/flows.md). The NAT may shift
 /// a flow's sequence numbers and timestamps, by the same amount in every segment.
 ///
 /// An interval runs from the time at which the old flow's VM sent a packet to the time at which a
@@ -88,6 +91,7 @@ class BindingChecker {
     return timeouts_by_group_[plan_.vms[vm].group_index];
   }
   Tick get_idle_timeout(const Binding& binding, Protocol protocol) const;
+  Tick get_own_reuse_tick(const Binding& binding, Protocol protocol) const;
   std::size_t get_block_index(const Packet& packet) const;
   Tick get_earliest_end_tick(const Binding& binding) const {
     return binding.expiry_tick - get_timeouts(binding.vm).reuse_delay - 1;

@@ -51,6 +51,14 @@ def test_each_vm_gets_its_floor_and_its_fair_share(tmp_path, name):
     assert all(counts["established"] > 0 for counts in report["classes"].values())
 
 
+def test_eviction_of_a_vms_own_idle_flows_is_no_violation(tmp_path):
+    report = run_scenario(SCENARIO_DIRECTORY / "ports/idle-flow-eviction.yaml", tmp_path)
+
+    assert report["refusal_reasons"]["pool_exhausted"] > 0
+    samples = [sample["classes"]["datagrams"]["established"] for sample in report["timeline"]]
+    assert samples[-1] > samples[28], "no flow was evicted"
+
+
 @mark_known_bug("N124", "crawlers that start late count as light, and use the reserve", is_race=True)
 def test_late_crawlers_leave_the_reserve_to_light_vms(tmp_path):
     classes = run_scenario(SCENARIO_DIRECTORY / "ports/late-crawlers.yaml", tmp_path, expected_status=None)["classes"]
