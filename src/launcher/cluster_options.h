@@ -22,6 +22,8 @@ struct ClusterOptions {
   std::filesystem::path program_directory;
   /// Runs the daemons' test programs, which take link faults and several hosts per agent.
   bool uses_test_programs = false;
+  /// Lets the controllers power off silent borders.
+  bool has_fence_command = true;
 
   std::filesystem::path get_credentials_directory(const std::string& name) const {
     return directory / "credentials" / name;

@@ -37,7 +37,9 @@ void add_controller_options(Arguments& arguments, const ClusterOptions& options,
                             const NodeSpec& node) {
   add_option(arguments, "--credentials", options.get_credentials_directory(node.name));
   add_option(arguments, "--store-credentials", options.get_store_credentials_directory(node.name));
-  add_option(arguments, "--fence-command", get_fence_command_path(options));
+  if (options.has_fence_command) {
+    add_option(arguments, "--fence-command", get_fence_command_path(options));
+  }
   for (const NodeSpec& member : options.nodes) {
     if (member.kind == NodeKind::Controller) {
       add_option(arguments, "--member", member.name + "=" + to_string(member.address));

@@ -38,6 +38,12 @@ class TestNetwork {
   /// Runs before each step of the VMs, and may advance `current_time`.
   std::function<void()> step_callback = [] {};
 
+  void start_replacement_vms(std::size_t fault_index) { vms_.start_replacement_vms(fault_index); }
+
+  void count_zone_bytes(const Packet& packet, std::uint32_t border_index) {
+    servers_.count_zone_bytes(packet, border_index);
+  }
+
  private:
   /// Passes each packet through the wire format.
   struct Queue final : PacketSink {
@@ -80,7 +86,7 @@ class TestNetwork {
 
   Queue outbound_;
   Queue inbound_;
-  VmEndpoints vms_{plan, std::vector<bool>(plan.initial_vm_count, true), 1, outbound_, statistics};
+  VmEndpoints vms_{plan, std::vector<bool>(plan.vms.size(), true), 1, outbound_, statistics};
   InternetServers servers_{plan, {}, inbound_, statistics};
   std::map<std::pair<std::uint32_t, std::uint16_t>, Endpoint> public_endpoints_;
   std::map<std::uint32_t, std::uint16_t> port_count_by_host_;

@@ -25,17 +25,20 @@ constexpr std::size_t kFirstRouterPortIndex = 64;
 constexpr std::size_t kMaxAgentsPerMachine = 2000;
 constexpr std::size_t kMaxRackCount = 65536 / kRackAddressCount;
 
-/// Gives each host that a fault names its own process, and groups the others.
+/// Gives each host that a fault names its own process, and groups the others within their zones.
 void add_agents(const RunSettings& settings, const Plan& plan, Layout& layout) {
   std::set<std::uint32_t> dedicated_hosts;
   for (const PlannedFault& fault : plan.faults) {
-    if (fault.definition.target == FaultTarget::Host) {
+    if (fault.definition.target == FaultTarget::Host && !fault.definition.uses_api()) {
       dedicated_hosts.insert(fault.targets.begin(), fault.targets.end());
     }
   }
   layout.agent_by_host.resize(plan.scenario.host_count);
+  std::uint32_t previous_zone = 0;
   const auto add_host = [&](std::uint32_t host, std::size_t max_host_count) {
-    if (layout.agents.empty() || layout.agents.back().host_names.size() >= max_host_count) {
+    const std::uint32_t zone = plan.scenario.get_zone(FaultTarget::Host, host);
+    if (std::exchange(previous_zone, zone) != zone || layout.agents.empty() ||
+        layout.agents.back().host_names.size() >= max_host_count) {
       layout.agents.push_back({.kind = NodeKind::Agent,
                                .name = get_host_name(host),
                                .extra_arguments = settings.agent_arguments});
@@ -131,9 +134,27 @@ void assign_local_addresses(const RunSettings& settings, const Plan& plan, Layou
   }
 }
 
+/// Deals each zone's agent processes in turn to the zone's share of `machine_count` machines.
+std::vector<std::size_t> deal_agents(const Plan& plan, const Layout& layout,
+                                     std::size_t machine_count) {
+  const std::size_t zone_count = plan.scenario.zone_count;
+  std::vector<std::size_t> zones(layout.agents.size());
+  for (std::uint32_t host = 0; host < plan.scenario.host_count; ++host) {
+    zones[layout.agent_by_host[host]] = plan.scenario.get_zone(FaultTarget::Host, host);
+  }
+  std::vector<std::size_t> dealt_counts(zone_count);
+  std::vector<std::size_t> machines;
+  for (const std::size_t zone : zones) {
+    const std::size_t first = zone * machine_count / zone_count;
+    machines.push_back(first +
+                       dealt_counts[zone]++ % ((zone + 1) * machine_count / zone_count - first));
+  }
+  return machines;
+}
+
 /// The machines run, in this order: the internet, one controller each, one border each, and hosts
 /// together with their VMs.
-Status assign_machines(const RunSettings& settings, Layout& layout) {
+Status assign_machines(const RunSettings& settings, const Plan& plan, Layout& layout) {
   layout.machine_count = settings.machine_addresses.size();
   const std::size_t dedicated_count = layout.controllers.size() + layout.borders.size();
   if (layout.machine_count < dedicated_count + 2) {
@@ -146,7 +167,10 @@ Status assign_machines(const RunSettings& settings, Layout& layout) {
       shared_count / 2);
   const std::size_t first_host_machine = internet_count + dedicated_count;
   const std::size_t host_machine_count = layout.machine_count - first_host_machine;
-  layout.host_machine_count = host_machine_count;
+  if (host_machine_count < plan.scenario.zone_count) {
+    return make_error("--machines leaves {} machines for the hosts of {} zones", host_machine_count,
+                      plan.scenario.zone_count);
+  }
   if (layout.agents.size() > host_machine_count * kMaxAgentsPerMachine) {
     return make_error("a machine would run more than {} agent processes", kMaxAgentsPerMachine);
   }
@@ -182,18 +206,25 @@ Status assign_machines(const RunSettings& settings, Layout& layout) {
       layout.uplinks.push_back({border.get_link_endpoint(), border.is_local});
     }
   }
+  const std::vector<std::size_t> machine_by_agent = deal_agents(plan, layout, host_machine_count);
+  const std::size_t workers_per_machine = layout.vm_workers.size() / host_machine_count;
+  std::vector<std::size_t> agent_counts(host_machine_count);
+  std::vector<std::uint32_t> worker_by_agent;
   for (std::size_t index = 0; index < layout.agents.size(); ++index) {
     NodeSpec& agent = layout.agents[index];
-    assign_node(agent, first_host_machine + index % host_machine_count);
+    const std::size_t machine = machine_by_agent[index];
+    const std::size_t local_index = agent_counts[machine]++;
+    assign_node(agent, first_host_machine + machine);
+    worker_by_agent.push_back(local_index % workers_per_machine * host_machine_count + machine);
     if (settings.uses_namespaces()) {
       continue;
     }
-    agent.tunnel_port = kFirstAgentPort + index / host_machine_count * 3;
+    agent.tunnel_port = kFirstAgentPort + local_index * 3;
     agent.link_port = agent.tunnel_port + 1;
     agent.metrics_port = agent.tunnel_port + 2;
   }
   for (const std::uint32_t agent : layout.agent_by_host) {
-    layout.vm_worker_by_host.push_back(agent % layout.vm_workers.size());
+    layout.vm_worker_by_host.push_back(worker_by_agent[agent]);
   }
   return {};
 }
@@ -240,24 +271,36 @@ Status assign_rack_addresses(const RunSettings& settings, Layout& layout) {
   return {};
 }
 
-/// A VM stays in its predecessor's worker, which can only open the devices of its own machine.
-Status check_replacements_are_local(const Plan& plan, const Layout& layout) {
-  const auto get_machine = [&](std::uint32_t vm) {
-    return layout.agent_by_host[plan.vms[vm].host] % layout.host_machine_count;
-  };
-  for (const PlannedFault& fault : plan.faults) {
-    for (const VmReplacement& replacement : fault.replacements) {
-      if (get_machine(replacement.old_vm) != get_machine(replacement.new_vm)) {
-        return make_error(
-            "{}: replace_vms can move a VM to another machine only with --packet-path=datagram",
-            fault.definition.location);
+}  // namespace
+
+std::vector<const NodeSpec*> Layout::list_fault_nodes(const Plan& plan, const PlannedFault& fault,
+                                                      std::uint32_t leader) const {
+  std::vector<const NodeSpec*> nodes;
+  std::set<const NodeSpec*> listed_nodes;
+  const auto add_nodes = [&](FaultTarget kind, const std::vector<std::uint32_t>& indexes) {
+    for (const std::uint32_t index : indexes) {
+      if (listed_nodes.insert(&get_node(kind, index)).second) {
+        nodes.push_back(&get_node(kind, index));
       }
     }
+  };
+  const FaultTarget target = fault.definition.target;
+  if (target != FaultTarget::Zone) {
+    add_nodes(target, target == FaultTarget::Leader ? std::vector{leader} : fault.targets);
+    return nodes;
   }
-  return {};
+  std::vector<std::uint32_t> members =
+      plan.list_zone_members(FaultTarget::Controller, fault.targets);
+  if (fault.definition.includes_leader && std::ranges::count(members, leader) == 0) {
+    members.resize(std::max<std::size_t>(members.size(), 1));
+    members.front() = leader;
+  }
+  add_nodes(FaultTarget::Controller, members);
+  for (const FaultTarget kind : {FaultTarget::Border, FaultTarget::Host}) {
+    add_nodes(kind, plan.list_zone_members(kind, fault.targets));
+  }
+  return nodes;
 }
-
-}  // namespace
 
 Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
   Layout layout;
@@ -272,7 +315,7 @@ Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
     assign_local_addresses(settings, plan, layout);
     BLOCKNAT_RETURN_IF_ERROR(assign_cpus(settings, layout));
   } else {
-    BLOCKNAT_RETURN_IF_ERROR(assign_machines(settings, layout));
+    BLOCKNAT_RETURN_IF_ERROR(assign_machines(settings, plan, layout));
   }
   if (settings.rack_network != 0) {
     BLOCKNAT_RETURN_IF_ERROR(assign_rack_addresses(settings, layout));
@@ -282,7 +325,6 @@ Result<Layout> make_layout(const RunSettings& settings, const Plan& plan) {
     layout.egress_ports.clear();
   }
   if (settings.uses_namespaces()) {
-    BLOCKNAT_RETURN_IF_ERROR(check_replacements_are_local(plan, layout));
     return layout;
   }
   for (const NodeSpec& border : layout.borders) {

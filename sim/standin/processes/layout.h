@@ -20,8 +20,6 @@ struct WorkerSpec {
 struct Layout {
   Endpoint coordinator;
   std::uint32_t machine_count = 1;
-  /// The agent processes are dealt to this many machines in turn.
-  std::uint32_t host_machine_count = 1;
   std::vector<launcher::NodeSpec> controllers;
   std::vector<launcher::NodeSpec> borders;
   std::vector<launcher::NodeSpec> agents;
@@ -47,6 +45,12 @@ struct Layout {
     }
     return (kind == FaultTarget::Border ? borders : controllers).at(index);
   }
+
+  /// Returns the processes that `fault` disturbs, each once. `leader` is the index of the
+  /// controller that leads at its start.
+  std::vector<const launcher::NodeSpec*> list_fault_nodes(const Plan& plan,
+                                                          const PlannedFault& fault,
+                                                          std::uint32_t leader) const;
 };
 
 Result<Layout> make_layout(const RunSettings& settings, const Plan& plan);

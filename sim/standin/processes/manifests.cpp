@@ -11,8 +11,13 @@ namespace blocknat::sim {
 namespace {
 
 template <typename Resource>
-void declare_node(Resource& resource, const std::string& name, const launcher::NodeSpec& node) {
-  blocknat::declare_node(resource, name, {node.address, node.tunnel_port});
+void declare_node(Resource& resource, const std::string& name, const RunContext& context,
+                  FaultTarget kind, std::uint32_t index) {
+  blocknat::declare_node(resource, name,
+                         context.layout.get_node(kind, index).get_tunnel_endpoint());
+  if (context.plan.scenario.zone_count > 1) {
+    resource.set_zone(get_zone_name(context.plan.scenario.get_zone(kind, index)));
+  }
 }
 
 /// Returns the gateway as it is after the first `fault_count` faults.
@@ -42,7 +47,7 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
   const PlannedVm& planned = plan.vms[index];
   const std::uint32_t worker = context.get_vm_worker_index(index);
   proto::Vm vm;
-  vm.set_name(get_vm_name(index));
+  vm.set_name(get_vm_name(plan, index));
   vm.set_gateway(plan.gateways[planned.gateway].name);
   vm.set_host(get_host_name(planned.host));
   vm.set_address(planned.private_address);
@@ -63,8 +68,12 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
 
 }  // namespace
 
-std::string get_vm_name(std::uint32_t vm) {
-  return fmt::format("vm-{}", vm);
+std::string get_zone_name(std::uint32_t zone) {
+  return fmt::format("zone-{}", zone);
+}
+
+std::string get_vm_name(const Plan& plan, std::uint32_t vm) {
+  return fmt::format("vm-{}", plan.get_name_index(vm));
 }
 
 std::string get_host_name(std::uint32_t host) {
@@ -77,12 +86,12 @@ proto::ApplyRequest make_region_manifest(const RunContext& context) {
   if (plan.scenario.settings) {
     *request.mutable_settings() = *plan.scenario.settings;
   }
-  for (const launcher::NodeSpec& border : context.layout.borders) {
-    declare_node(*request.add_borders(), border.name, border);
+  for (std::uint32_t border = 0; border < plan.scenario.border_count; ++border) {
+    declare_node(*request.add_borders(), context.layout.borders[border].name, context,
+                 FaultTarget::Border, border);
   }
   for (std::uint32_t host = 0; host < plan.scenario.host_count; ++host) {
-    declare_node(*request.add_hosts(), get_host_name(host),
-                 context.layout.agents[context.layout.agent_by_host[host]]);
+    declare_node(*request.add_hosts(), get_host_name(host), context, FaultTarget::Host, host);
   }
   for (std::uint32_t gateway = 0; gateway < plan.gateways.size(); ++gateway) {
     *request.add_gateways() = make_gateway(plan, gateway, 0);
@@ -104,9 +113,11 @@ proto::ApplyRequest make_fault_manifest(const RunContext& context, std::size_t f
     *request.add_gateways() = make_gateway(context.plan, gateway, fault_index + 1);
   }
   for (const VmReplacement& replacement : fault.replacements) {
-    proto::ResourceReference& deletion = *request.add_deletions();
-    deletion.set_kind(proto::RESOURCE_KIND_VM);
-    deletion.set_name(get_vm_name(replacement.old_vm));
+    if (fault.definition.action == FaultAction::ReplaceVms) {
+      proto::ResourceReference& deletion = *request.add_deletions();
+      deletion.set_kind(proto::RESOURCE_KIND_VM);
+      deletion.set_name(get_vm_name(context.plan, replacement.old_vm));
+    }
     *request.add_vms() = make_vm(context, replacement.new_vm);
   }
   for (const VmMigration& migration : fault.migrations) {

@@ -8,7 +8,8 @@
 // The API requests that declare a scenario's region and change it.
 namespace blocknat::sim {
 
-std::string get_vm_name(std::uint32_t vm);
+std::string get_zone_name(std::uint32_t zone);
+std::string get_vm_name(const Plan& plan, std::uint32_t vm);
 std::string get_host_name(std::uint32_t host);
 
 proto::ApplyRequest make_region_manifest(const RunContext& context);

@@ -37,11 +37,11 @@ struct Command {
   /// StartTraffic: the start of the warm-up on the coordinator's monotonic clock.
   std::int64_t start_time_ns = 0;
   std::uint32_t fault_index = 0;
-  /// StartFault: the indexes of the target nodes.
-  std::vector<std::uint32_t> targets;
+  /// StartFault: the index of the controller that leads, if the fault concerns it.
+  std::uint32_t leader = 0;
   int exit_status = 0;
 };
-BOOST_DESCRIBE_STRUCT(Command, (), (type, start_time_ns, fault_index, targets, exit_status))
+BOOST_DESCRIBE_STRUCT(Command, (), (type, start_time_ns, fault_index, leader, exit_status))
 
 enum class NoticeType : std::uint8_t {
   /// The first message, with `kind` and `fingerprint`.

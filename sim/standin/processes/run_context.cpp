@@ -59,7 +59,7 @@ Result<RunContext> read_run_context(const std::filesystem::path& settings_path) 
 }
 
 std::uint64_t compute_fingerprint(RunSettings settings) {
-  constexpr std::uint64_t kMessageVersion = 2;
+  constexpr std::uint64_t kMessageVersion = 3;
   settings.scenario_path = settings.work_directory = settings.credentials_directory = "";
   settings.machine_index = settings.launcher_id = 0;
   return hash_bytes(encode_json(settings), kMessageVersion);

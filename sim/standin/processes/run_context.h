@@ -12,9 +12,9 @@ struct RunContext {
   Plan plan;
   Layout layout;
 
-  /// A replacement stays in its predecessor's worker.
+  /// A VM that migrates stays in the worker of its first host.
   std::uint32_t get_vm_worker_index(std::uint32_t vm) const {
-    return layout.vm_worker_by_host[plan.vms[plan.vms[vm].initial_vm].host];
+    return layout.vm_worker_by_host[plan.vms[vm].host];
   }
 
   /// Returns the file with which API clients find the run's cluster.

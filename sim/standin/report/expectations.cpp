@@ -5,13 +5,11 @@ namespace {
 
 using Failures = std::vector<std::string>;
 
-void check_class(const TrafficClass& traffic_class, const ConnectionStatistics& statistics,
-                 Failures& failures) {
-  const ClassExpectations& expected = traffic_class.expectations;
+void check_connections(std::string_view label, const ClassExpectations& expected,
+                       const ConnectionStatistics& statistics, Failures& failures) {
   const ConnectionCounts& counts = statistics.counts;
   const auto add_failure = [&](std::string_view key, const auto& limit, const auto& value) {
-    failures.push_back(
-        fmt::format("class {}: measured {}, but {} is {}", traffic_class.name, value, key, limit));
+    failures.push_back(fmt::format("{}: measured {}, but {} is {}", label, value, key, limit));
   };
   const auto check_latency = [&](std::string_view key, std::optional<Duration> limit,
                                  double quantile) {
@@ -31,12 +29,29 @@ void check_class(const TrafficClass& traffic_class, const ConnectionStatistics& 
   if (failed > expected.max_failed_fraction.value_or(1)) {
     add_failure("max_failed_fraction", *expected.max_failed_fraction, failed);
   }
+  const double broken = divide_or_zero(counts.broken, counts.established);
+  if (broken > expected.max_broken_fraction.value_or(1)) {
+    add_failure("max_broken_fraction", *expected.max_broken_fraction, broken);
+  }
   check_latency("max_setup_p99", expected.max_setup_p99, 0.99);
   check_latency("max_setup_p999", expected.max_setup_p999, 0.999);
   const std::uint64_t outcome_count =
       counts.established + counts.refused + counts.failed + counts.unanswered;
   if (outcome_count != counts.offered) {
     add_failure("offered", counts.offered, fmt::format("{} outcomes", outcome_count));
+  }
+}
+
+void check_evacuation(const TrafficClass& traffic_class, const EvacuationStatistics& statistics,
+                      Failures& failures) {
+  const Duration limit = *traffic_class.expectations.max_evacuation;
+  const Histogram& first_replies = statistics.first_reply_ms;
+  if (statistics.vm_count == 0 || first_replies.get_count() < statistics.vm_count ||
+      first_replies.maximum * 1ms > limit) {
+    failures.push_back(fmt::format(
+        "class {}: {} of {} evacuated VMs connected, the last after {}ms, but max_evacuation is {}",
+        traffic_class.name, first_replies.get_count(), statistics.vm_count, first_replies.maximum,
+        format_duration(limit)));
   }
 }
 
@@ -57,6 +72,14 @@ void check_cluster(const Plan& plan, const RunResults& results, Failures& failur
                 results.traffic.reply_gap_ms.maximum * 1ms);
   check_maximum("max_convergence", expected.max_convergence, results.tables.max_convergence);
   check_maximum("max_migration", expected.max_migration, results.max_migration);
+  check_maximum("max_host_recovery", expected.max_host_recovery.value_or(Duration::max()),
+                results.traffic.host_recovery_ms.maximum * 1ms);
+  const ZoneBytes& bytes = results.traffic.survivor_bytes;
+  const double cross_zone_fraction = divide_or_zero(bytes.cross_zone, bytes.total);
+  if (cross_zone_fraction > expected.max_cross_zone_fraction.value_or(1)) {
+    failures.push_back(fmt::format("measured {}, but max_cross_zone_fraction is {}",
+                                   cross_zone_fraction, *expected.max_cross_zone_fraction));
+  }
   check_minimum("min_connections_per_second", expected.min_connections_per_second,
                 compute_connection_rate(plan, results));
   check_minimum("min_live_connections", expected.min_live_connections,
@@ -85,8 +108,15 @@ Failures list_failures(const Plan& plan, const RunResults& results) {
         fmt::format("the simulator's tables overflowed {} times", events.table_overflows));
   }
   for (std::size_t index = 0; index < plan.scenario.classes.size(); ++index) {
-    check_class(plan.scenario.classes[index], results.traffic.classes.at(index), failures);
+    const TrafficClass& traffic_class = plan.scenario.classes[index];
+    check_connections("class " + traffic_class.name, traffic_class.expectations,
+                      results.traffic.classes.at(index), failures);
+    if (traffic_class.expectations.max_evacuation) {
+      check_evacuation(traffic_class, results.traffic.evacuations.at(index), failures);
+    }
   }
+  check_connections("survivors", plan.scenario.survivor_expectations,
+                    sum_classes(results.traffic.survivor_windows), failures);
   check_cluster(plan, results, failures);
   return failures;
 }

@@ -64,6 +64,22 @@ json::array encode_faults(const Plan& plan, const RunResults& results) {
   return faults;
 }
 
+json::array encode_windows(const Plan& plan, const RunResults& results) {
+  json::array windows;
+  for (const ConnectionStatistics& statistics : results.traffic.survivor_windows) {
+    json::object window = encode_connections(statistics);
+    window["at_ms"] = to_milliseconds(plan.scenario.report_window * windows.size());
+    windows.push_back(std::move(window));
+  }
+  return windows;
+}
+
+json::object encode_evacuation(const EvacuationStatistics& statistics) {
+  return {{"vm_count", statistics.vm_count},
+          {"connected_vm_count", statistics.first_reply_ms.get_count()},
+          {"first_reply_ms", encode_quantiles(statistics.first_reply_ms)}};
+}
+
 json::array encode_timeline(const Plan& plan, const RunResults& results) {
   const auto encode_counts = [](const ConnectionCounts& counts) {
     return json::value_from(counts);
@@ -117,6 +133,27 @@ std::string format_connections(std::string_view label, const ConnectionStatistic
       setup.get_quantile(0.5), setup.get_quantile(0.99), setup.get_quantile(0.999), setup.maximum);
 }
 
+std::string format_survivors(const Plan& plan, const TrafficStatistics& traffic) {
+  std::vector<std::string> latencies;
+  latencies.reserve(traffic.survivor_windows.size());
+  for (const ConnectionStatistics& window : traffic.survivor_windows) {
+    latencies.push_back(fmt::format("{:.1f}", window.setup_us.get_quantile(0.99) / 1000.0));
+  }
+  std::string text = format_connections("survivors", sum_classes(traffic.survivor_windows));
+  text += fmt::format("survivors' set-up p99 in ms, every {}: {}\n",
+                      format_duration(plan.scenario.report_window), fmt::join(latencies, " "));
+  for (std::size_t index = 0; index < traffic.evacuations.size(); ++index) {
+    if (const auto& [vm_count, first_replies] = traffic.evacuations[index]; vm_count != 0) {
+      text += fmt::format("class {}: {} of {} evacuated VMs connected; ms p50={} max={}\n",
+                          plan.scenario.classes[index].name, first_replies.get_count(), vm_count,
+                          first_replies.get_quantile(0.5), first_replies.maximum);
+    }
+  }
+  return text + fmt::format("host recovery {} ms; {} of the survivors' {} bytes crossed zones\n",
+                            traffic.host_recovery_ms.maximum, traffic.survivor_bytes.cross_zone,
+                            traffic.survivor_bytes.total);
+}
+
 }  // namespace
 
 json::object make_report(const Plan& plan, const RunResults& results) {
@@ -144,11 +181,19 @@ json::object make_report(const Plan& plan, const RunResults& results) {
       {"violation_examples", json::value_from(violations.examples)},
       {"max_reply_gap_ms", traffic.reply_gap_ms.maximum},
       {"convergence_ms", to_milliseconds(results.tables.max_convergence)},
+      {"host_recovery_ms", traffic.host_recovery_ms.maximum},
       {"migration_ms", to_milliseconds(results.max_migration)},
       {"classes", encode_by_class(plan, traffic.classes, encode_connections)},
       {"total", encode_connections(total)},
       {"warmup", encode_connections(sum_classes(traffic.warmup_classes))},
       {"faults", encode_faults(plan, results)},
+      {"survivors", encode_connections(sum_classes(traffic.survivor_windows))},
+      {"survivor_windows", encode_windows(plan, results)},
+      {"evacuations", encode_by_class(plan, traffic.evacuations, encode_evacuation)},
+      {"outbound_bytes",
+       {{"survivors", json::value_from(traffic.survivor_bytes)},
+        {"others", json::value_from(traffic.other_bytes)}}},
+      {"refusal_reasons", json::value_from(results.tables.refusal_counts)},
       {"cpu_seconds", encode_usage(results.usage, &ResourceUsage::cpu_seconds)},
       {"receive_cpu_seconds", encode_usage(results.usage, &ResourceUsage::receive_seconds)},
       {"guest_port_cpu_seconds", encode_usage(results.usage, &ResourceUsage::guest_port_seconds)},
@@ -173,6 +218,12 @@ std::string format_summary(const Plan& plan, const RunResults& results) {
   for (std::size_t index = 0; index < plan.faults.size(); ++index) {
     text += format_connections("during " + plan.faults[index].definition.description,
                                results.traffic.faults[index]);
+  }
+  if (plan.scenario.zone_count > 1) {
+    text += format_survivors(plan, results.traffic);
+  }
+  for (const auto& [reason, count] : results.tables.refusal_counts) {
+    text += fmt::format("the running agents have refused {} first packets as {}\n", count, reason);
   }
   text += fmt::format(
       "{:.0f} connections/s ({:.0f} per NAT core), {} live, {} leases, reply gap {} ms, "

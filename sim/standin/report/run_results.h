@@ -64,6 +64,8 @@ struct TableObservations {
   std::uint64_t lease_count = 0;
   std::uint64_t peak_lease_count = 0;
   double leased_port_utilization = 0;
+  /// By reason, over the lifetimes of the agent processes that run at the end.
+  std::map<std::string, std::uint64_t> refusal_counts;
   ViolationLog violations;
   /// Checks that failed or could not be made.
   std::vector<std::string> failures;

@@ -45,6 +45,10 @@ class FaultPlanner {
       BLOCKNAT_RETURN_IF_ERROR(plan_replacements(fault));
     } else if (definition.action == FaultAction::MigrateVms) {
       BLOCKNAT_RETURN_IF_ERROR(select_migrating_vms(fault));
+    } else if (definition.action == FaultAction::EvacuateVms) {
+      BLOCKNAT_RETURN_IF_ERROR(plan_evacuation(fault));
+    } else if (definition.action == FaultAction::ConfirmDown) {
+      BLOCKNAT_RETURN_IF_ERROR(select_failed_targets(fault));
     } else {
       BLOCKNAT_RETURN_IF_ERROR(plan_node_fault(fault));
     }
@@ -66,12 +70,8 @@ class FaultPlanner {
 
   Indexes list_node_candidates(const Fault& definition) const {
     const Scenario& scenario = plan_.scenario;
-    if (definition.target != FaultTarget::Host) {
-      return make_range(0, definition.target == FaultTarget::Border ? scenario.border_count
-                                                                    : scenario.controller_count);
-    }
     if (!definition.class_index) {
-      return make_range(0, scenario.host_count);
+      return make_range(0, scenario.get_node_count(definition.target));
     }
     const TrafficClass& traffic_class = scenario.classes[*definition.class_index];
     std::set<std::uint32_t> hosts;
@@ -99,10 +99,71 @@ class FaultPlanner {
     return {};
   }
 
+  Indexes list_target_hosts(const PlannedFault& fault) const {
+    if (fault.definition.target == FaultTarget::Zone) {
+      return plan_.list_zone_members(FaultTarget::Host, fault.targets);
+    }
+    return fault.definition.target == FaultTarget::Host ? fault.targets : Indexes{};
+  }
+
+  bool is_host_failed(std::uint32_t host, Tick tick) const {
+    return std::ranges::any_of(plan_.outages_by_host[host], [&](const HostOutage& outage) {
+      return outage.start_tick <= tick && tick < outage.end_tick;
+    });
+  }
+
+  /// Without `indexes`, draws among the hosts or zones that have an outage at the fault's start.
+  Status select_failed_targets(PlannedFault& fault) {
+    const Fault& definition = fault.definition;
+    fault.targets = definition.indexes;
+    if (!fault.targets.empty()) {
+      return {};
+    }
+    Indexes candidates = list_node_candidates(definition);
+    std::erase_if(candidates, [&](std::uint32_t target) {
+      return !std::ranges::all_of(
+          list_target_hosts({.definition = definition, .targets = {target}}),
+          [&](std::uint32_t host) { return is_host_failed(host, fault.start_tick); });
+    });
+    BLOCKNAT_ASSIGN_OR_RETURN(targets, draw_targets(definition, candidates));
+    fault.targets = targets;
+    return {};
+  }
+
+  /// Deals the targets' VMs, other than probes, to the running hosts in turn.
+  Status plan_evacuation(PlannedFault& fault) {
+    BLOCKNAT_RETURN_IF_ERROR(select_failed_targets(fault));
+    const Indexes source_list = list_target_hosts(fault);
+    const std::set sources(source_list.begin(), source_list.end());
+    Indexes destinations = make_range(0, plan_.scenario.host_count);
+    std::erase_if(destinations, [&](std::uint32_t host) {
+      return sources.contains(host) || is_host_failed(host, fault.start_tick);
+    });
+    if (destinations.empty() || has_migrations()) {
+      return make_error("{}: evacuate_vms requires a running host, and no earlier migrate_vms",
+                        fault.definition.location);
+    }
+    std::ranges::shuffle(destinations, random_);
+    for (const std::uint32_t initial_vm : make_range(0, plan_.first_vm_by_group.back())) {
+      const std::uint32_t old_vm = current_vms_[initial_vm];
+      if (sources.contains(plan_.vms[old_vm].host)) {
+        BLOCKNAT_RETURN_IF_ERROR(replace_vm(
+            fault, initial_vm, destinations[fault.replacements.size() % destinations.size()]));
+        plan_.name_index_by_vm[current_vms_[initial_vm]] = plan_.get_name_index(old_vm);
+      }
+    }
+    return {};
+  }
+
+  bool has_migrations() const {
+    return std::ranges::any_of(plan_.faults,
+                               [](const PlannedFault& fault) { return !fault.migrations.empty(); });
+  }
+
   void add_outages(const PlannedFault& fault) {
     const Fault& definition = fault.definition;
     HostOutage outage{OutageKind::Disconnected, fault.start_tick, fault.end_tick};
-    Indexes hosts = definition.target == FaultTarget::Host ? fault.targets : Indexes{};
+    Indexes hosts = list_target_hosts(fault);
     if (definition.action == FaultAction::Kill) {
       outage.kind = OutageKind::Killed;
       outage.end_tick += fault.end_tick == kNever ? 0 : kVmBootTicks;
@@ -167,21 +228,27 @@ class FaultPlanner {
     const Indexes candidates = make_range(plan_.first_vm_by_group[group_index],
                                           plan_.scenario.groups[group_index].vm_count);
     BLOCKNAT_ASSIGN_OR_RETURN(initial_vms, draw_targets(fault.definition, candidates));
-    if (plan_.vms.size() - plan_.initial_vm_count + initial_vms.size() > kMaxReplacementCount) {
+    for (const std::uint32_t initial_vm : initial_vms) {
+      std::uint32_t host = plan_.vms[current_vms_[initial_vm]].host;
+      if (fault.replacements.size() % 2 == 1) {
+        host = (host + 1 + random_.draw_below(host_count - 1)) % host_count;
+      }
+      BLOCKNAT_RETURN_IF_ERROR(replace_vm(fault, initial_vm, host));
+    }
+    return {};
+  }
+
+  Status replace_vm(PlannedFault& fault, std::uint32_t initial_vm, std::uint32_t host) {
+    if (plan_.vms.size() - plan_.initial_vm_count >= kMaxReplacementCount) {
       return make_error("{}: the faults replace more than {} VMs", fault.definition.location,
                         kMaxReplacementCount);
     }
-    for (const std::uint32_t initial_vm : initial_vms) {
-      const std::uint32_t old_vm = current_vms_[initial_vm];
-      PlannedVm replacement = plan_.vms[old_vm];
-      if (fault.replacements.size() % 2 == 1) {
-        replacement.host = (replacement.host + 1 + random_.draw_below(host_count - 1)) % host_count;
-      }
-      plan_.vms[old_vm].deletion_tick = fault.start_tick;
-      current_vms_[initial_vm] = plan_.vms.size();
-      plan_.vms.push_back(replacement);
-      fault.replacements.push_back({old_vm, current_vms_[initial_vm]});
-    }
+    const std::uint32_t old_vm = std::exchange(current_vms_[initial_vm], plan_.vms.size());
+    PlannedVm replacement = plan_.vms[old_vm];
+    replacement.host = host;
+    plan_.vms[old_vm].deletion_tick = fault.start_tick;
+    plan_.vms.push_back(replacement);
+    fault.replacements.push_back({old_vm, current_vms_[initial_vm]});
     return {};
   }
 
@@ -192,8 +259,7 @@ class FaultPlanner {
     Indexes initial_vms;
     if (definition.empties_hosts) {
       // The VMs of an earlier migration are not on their planned hosts.
-      if (std::ranges::any_of(plan_.faults,
-                              [](const auto& other) { return !other.migrations.empty(); })) {
+      if (has_migrations()) {
         return make_error("{}: migrate_vms with target must be the first migration",
                           definition.location);
       }
@@ -245,6 +311,9 @@ Status plan_faults(Plan& plan, Random& random) {
   }
   for (PlannedVm& vm : plan.vms) {
     vm.has_faults = vm.deletion_tick != kNever || !plan.outages_by_host[vm.host].empty();
+  }
+  for (const auto& [vm, name_index] : plan.name_index_by_vm) {
+    plan.vms[vm].has_faults = true;
   }
   return plan_migrations(plan);
 }

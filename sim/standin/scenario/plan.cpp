@@ -19,6 +19,22 @@ bool has_move(const Plan& plan, Tick last_tick, Predicate predicate) {
 
 }  // namespace
 
+std::uint32_t Plan::get_name_index(std::uint32_t vm) const {
+  const auto entry = name_index_by_vm.find(vm);
+  return entry != name_index_by_vm.end() ? entry->second : vm;
+}
+
+std::vector<std::uint32_t> Plan::list_zone_members(FaultTarget kind,
+                                                   const std::vector<std::uint32_t>& zones) const {
+  std::vector<std::uint32_t> indexes;
+  for (std::uint32_t index = 0; index < scenario.get_node_count(kind); ++index) {
+    if (std::ranges::count(zones, scenario.get_zone(kind, index)) != 0) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
 const std::vector<HostOutage>& Plan::get_outages(std::uint32_t vm) const {
   const auto migrating = migrating_vms.find(vm);
   return migrating != migrating_vms.end() ? migrating->second.outages

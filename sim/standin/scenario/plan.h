@@ -38,7 +38,7 @@ struct alignas(16) PlannedVm {
   /// The initial VM that this one replaces, directly or not, or its own index.
   std::uint32_t initial_vm : 21 = 0;
   std::uint32_t group_index : 10 = 0;
-  /// False if no fault stops, disconnects, migrates or deletes this VM.
+  /// False if no fault stops, disconnects, moves or deletes this VM.
   bool has_faults : 1 = false;
 };
 
@@ -66,7 +66,8 @@ struct PlannedFault {
   Tick start_tick = 0;
   /// At most the end of the run, or kNever for a permanent fault.
   Tick end_tick = 0;
-  /// Controller, border or host indexes. Empty for `leader`, which is resolved during the run.
+  /// Controller, border, host or zone indexes. Empty for `leader`, which is resolved during the
+  /// run.
   std::vector<std::uint32_t> targets;
   std::vector<AddressMove> moves;
   std::vector<VmReplacement> replacements;
@@ -102,6 +103,8 @@ struct Plan {
   std::vector<PlannedFault> faults;
   std::vector<std::vector<HostOutage>> outages_by_host;
   std::map<std::uint32_t, MigratingVm> migrating_vms;
+  /// For each VM that an evacuation created, the earlier VM whose name it has.
+  std::map<std::uint32_t, std::uint32_t> name_index_by_vm;
 
   Duration get_end_time() const { return scenario.warmup + scenario.duration; }
   std::uint32_t get_probe_group_index() const { return scenario.groups.size() - 1; }
@@ -109,6 +112,11 @@ struct Plan {
     return first_vm_by_group[traffic_class.group_index] + traffic_class.first_vm;
   }
 
+  /// Returns the number in the declared name of `vm`.
+  std::uint32_t get_name_index(std::uint32_t vm) const;
+  /// Returns the indexes of the nodes of `kind` in `zones`.
+  std::vector<std::uint32_t> list_zone_members(FaultTarget kind,
+                                               const std::vector<std::uint32_t>& zones) const;
   const std::vector<HostOutage>& get_outages(std::uint32_t vm) const;
   /// Returns the hosts on which `vm` ever runs, each once.
   std::vector<std::uint32_t> list_hosts(std::uint32_t vm) const;

@@ -18,6 +18,7 @@ enum class CloseMode : std::uint8_t { Fin, ServerFin, Reset, Abandon };
 inline constexpr std::uint32_t kMaxDestinationCount = 1 << 22;
 inline constexpr std::uint32_t kMaxPublicAddressCount = 60'000;
 inline constexpr std::uint32_t kMaxClassCount = 200;
+inline constexpr std::uint32_t kMaxWindowCount = 300;
 inline constexpr const char* kProbeGroupName = "sim-probe";
 
 struct TenantGroup {
@@ -45,8 +46,10 @@ struct ClassExpectations {
   std::optional<double> max_refused_fraction;
   std::optional<double> min_refused_fraction;
   std::optional<double> max_failed_fraction;
+  std::optional<double> max_broken_fraction;
   std::optional<Duration> max_setup_p99;
   std::optional<Duration> max_setup_p999;
+  std::optional<Duration> max_evacuation;
 };
 
 struct TrafficClass {
@@ -91,9 +94,13 @@ enum class FaultAction : std::uint8_t {
   Throttle,
   MoveAddress,
   ReplaceVms,
-  MigrateVms
+  MigrateVms,
+  /// The VMs of failed hosts are declared on other hosts, under the same names, and boot there.
+  EvacuateVms,
+  /// `blocknat zone confirm-down`.
+  ConfirmDown
 };
-enum class FaultTarget : std::uint8_t { Controller, Leader, Border, Host };
+enum class FaultTarget : std::uint8_t { Controller, Leader, Border, Host, Zone };
 enum class PeerKind : std::uint8_t { Controller, Border, Host, Router };
 enum class RestartDisk : std::uint8_t { Keep, Empty, Old };
 
@@ -111,6 +118,8 @@ struct Fault {
   std::optional<std::uint32_t> count = 1;
   std::vector<std::uint32_t> indexes;
   std::optional<std::uint32_t> class_index;
+  /// Zone: the leader at the start of the fault counts as one of the zone's controllers.
+  bool includes_leader = false;
   RestartDisk disk = RestartDisk::Keep;
   std::vector<PeerKind> peers;
   double fraction = 1;
@@ -122,12 +131,17 @@ struct Fault {
   bool empties_hosts = false;
   /// MigrateVms: how long before the switch the moves are announced. nullopt: they are not.
   std::optional<Duration> announcement_lead_time;
+
+  /// Returns true if the fault goes through the API, and false if it disturbs processes.
+  bool uses_api() const { return action >= FaultAction::MoveAddress; }
 };
 
 struct ClusterExpectations {
   Duration max_reply_gap = 2s;
   Duration max_convergence = 10s;
   Duration max_migration = 10s;
+  std::optional<Duration> max_host_recovery;
+  std::optional<double> max_cross_zone_fraction;
   double min_connections_per_second = 0;
   std::uint64_t min_live_connections = 0;
   std::uint64_t min_lease_count = 0;
@@ -138,15 +152,31 @@ struct Scenario {
   std::uint64_t seed = 0;
   Duration duration{};
   Duration warmup{};
+  Duration report_window = 1s;
   std::uint32_t controller_count = 3;
   std::uint32_t border_count = 0;
   std::uint32_t host_count = 0;
+  /// 1: no zone is declared.
+  std::uint32_t zone_count = 1;
   std::optional<proto::Settings> settings;
   std::vector<TenantGroup> groups;
   std::vector<TrafficClass> classes;
   double unsolicited_rate = 0;
   std::vector<Fault> faults;
   ClusterExpectations expectations;
+  /// For the connections of all VMs that no fault stops, disconnects, moves or deletes.
+  ClassExpectations survivor_expectations;
+
+  std::uint32_t get_node_count(FaultTarget kind) const {
+    if (kind == FaultTarget::Host || kind == FaultTarget::Zone) {
+      return kind == FaultTarget::Host ? host_count : zone_count;
+    }
+    return kind == FaultTarget::Border ? border_count : controller_count;
+  }
+  /// Each zone has a range of consecutive nodes of each kind.
+  std::uint32_t get_zone(FaultTarget kind, std::uint32_t index) const {
+    return index * zone_count / get_node_count(kind);
+  }
 };
 
 }  // namespace blocknat::sim

@@ -112,10 +112,12 @@ TenantGroup decode_group(const ConfigNode& node, const Scenario& scenario) {
 }
 
 void decode_topology(const ConfigNode& node, Scenario& scenario) {
-  node.check_keys({"controllers", "borders", "hosts", "settings", "tenants"});
+  node.check_keys({"controllers", "borders", "hosts", "zones", "settings", "tenants"});
   scenario.controller_count = read_integer(node, "controllers", 3, 1, 7);
   scenario.border_count = node.at("borders").as_uint32(1, 64);
   scenario.host_count = node.at("hosts").as_uint32(1, 30'000);
+  scenario.zone_count =
+      read_integer(node, "zones", 1, 1, std::min(scenario.border_count, scenario.host_count));
   if (const ConfigNode* settings = node.find("settings")) {
     scenario.settings = config::decode_settings(*settings);
   }
@@ -237,8 +239,10 @@ void check_fault_keys(const ConfigNode& node, FaultAction action) {
   } else if (action == FaultAction::MigrateVms) {
     keys.insert(keys.end(),
                 {node.find("target") != nullptr ? "target" : "tenants", "announce_before"});
+  } else if (action == FaultAction::EvacuateVms || action == FaultAction::ConfirmDown) {
+    keys.insert(keys.end(), {"target", "indexes"});
   } else {
-    keys.insert(keys.end(), {"target", "indexes", "with_class", "for"});
+    keys.insert(keys.end(), {"target", "indexes", "with_class", "with_leader", "for"});
   }
   if (action == FaultAction::Kill) {
     keys.emplace_back("disk");
@@ -256,10 +260,7 @@ void decode_fault_indexes(const ConfigNode& node, const Scenario& scenario, Faul
   if (fault.target == FaultTarget::Leader) {
     node.throw_error("cannot be used with target leader");
   }
-  const std::uint32_t node_count = fault.target == FaultTarget::Host ? scenario.host_count
-                                   : fault.target == FaultTarget::Border
-                                       ? scenario.border_count
-                                       : scenario.controller_count;
+  const std::uint32_t node_count = scenario.get_node_count(fault.target);
   for (const ConfigNode& item : decode_list(node, 1, node_count)) {
     const std::uint32_t index = item.as_uint32(0, node_count - 1);
     if (std::ranges::find(fault.indexes, index) != fault.indexes.end()) {
@@ -269,12 +270,20 @@ void decode_fault_indexes(const ConfigNode& node, const Scenario& scenario, Faul
   }
 }
 
-void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& fault) {
+void decode_fault_target(const ConfigNode& node, const Scenario& scenario, Fault& fault) {
   const ConfigNode& target = node.at("target");
-  fault.target =
-      static_cast<FaultTarget>(target.as_choice({"controller", "leader", "border", "host"}));
+  fault.target = static_cast<FaultTarget>(
+      target.as_choice({"controller", "leader", "border", "host", "zone"}));
   fault.description += " " + target.as_string();
-  fault.length = read_duration(node, "for");
+  if (fault.target == FaultTarget::Zone && scenario.zone_count == 1) {
+    target.throw_error("zone requires topology.zones of 2 or more");
+  }
+  if (fault.action == FaultAction::ConfirmDown && fault.target != FaultTarget::Zone) {
+    target.throw_error("must be zone for confirm_down");
+  }
+  if (fault.action == FaultAction::EvacuateVms && fault.target < FaultTarget::Host) {
+    target.throw_error("must be host or zone for evacuate_vms");
+  }
   if (fault.target == FaultTarget::Leader && fault.count.value_or(1) != 1) {
     node.at("count").throw_error("must be 1 for target leader");
   }
@@ -287,10 +296,24 @@ void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& 
     }
     fault.class_index = decode_reference(scenario.classes, *with_class);
   }
+}
+
+void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& fault) {
+  decode_fault_target(node, scenario, fault);
+  fault.length = read_duration(node, "for");
   if (const ConfigNode* disk = node.find("disk")) {
     fault.disk = static_cast<RestartDisk>(disk->as_choice({"keep", "empty", "old"}));
   }
-  if (fault.action == FaultAction::Partition) {
+  if (const ConfigNode* with_leader = node.find("with_leader")) {
+    if (fault.target != FaultTarget::Zone || fault.disk == RestartDisk::Old) {
+      with_leader->throw_error("requires target zone, and cannot be used with disk old");
+    }
+    fault.includes_leader = with_leader->as_bool();
+  }
+  if (fault.action == FaultAction::Partition && fault.target == FaultTarget::Zone &&
+      node.find("from") == nullptr) {
+    fault.peers = {PeerKind::Controller, PeerKind::Border, PeerKind::Host};
+  } else if (fault.action == FaultAction::Partition) {
     for (const ConfigNode& peer : decode_list(node.at("from"), 1, 4)) {
       fault.peers.push_back(
           static_cast<PeerKind>(peer.as_choice({"controller", "border", "host", "router"})));
@@ -305,9 +328,9 @@ void decode_node_fault(const ConfigNode& node, const Scenario& scenario, Fault& 
 Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::string& file_name) {
   Fault fault{.location = fmt::format("{}:{}", file_name, node.get_line())};
   const ConfigNode& action = node.at("action");
-  fault.action = static_cast<FaultAction>(
-      action.as_choice({"kill", "crash", "pause", "partition", "drop_updates", "drop_packets",
-                        "throttle", "move_address", "replace_vms", "migrate_vms"}));
+  fault.action = static_cast<FaultAction>(action.as_choice(
+      {"kill", "crash", "pause", "partition", "drop_updates", "drop_packets", "throttle",
+       "move_address", "replace_vms", "migrate_vms", "evacuate_vms", "confirm_down"}));
   fault.description = action.as_string();
   check_fault_keys(node, fault.action);
   fault.start = decode_duration(node.at("at"));
@@ -334,22 +357,27 @@ Fault decode_fault(const ConfigNode& node, const Scenario& scenario, const std::
 
 ClassExpectations decode_class_expectations(const ConfigNode& node) {
   node.check_keys({"max_refused_fraction", "min_refused_fraction", "max_failed_fraction",
-                   "max_setup_p99", "max_setup_p999"});
+                   "max_broken_fraction", "max_setup_p99", "max_setup_p999", "max_evacuation"});
   return {.max_refused_fraction = read_number(node, "max_refused_fraction", 1),
           .min_refused_fraction = read_number(node, "min_refused_fraction", 1),
           .max_failed_fraction = read_number(node, "max_failed_fraction", 1),
+          .max_broken_fraction = read_number(node, "max_broken_fraction", 1),
           .max_setup_p99 = read_duration(node, "max_setup_p99"),
-          .max_setup_p999 = read_duration(node, "max_setup_p999")};
+          .max_setup_p999 = read_duration(node, "max_setup_p999"),
+          .max_evacuation = read_duration(node, "max_evacuation")};
 }
 
 ClusterExpectations decode_cluster_expectations(const ConfigNode& node) {
-  node.check_keys({"max_reply_gap", "max_convergence", "max_migration",
-                   "min_connections_per_second", "min_live_connections", "min_lease_count"});
+  node.check_keys({"max_reply_gap", "max_convergence", "max_migration", "max_host_recovery",
+                   "max_cross_zone_fraction", "min_connections_per_second", "min_live_connections",
+                   "min_lease_count"});
   const ClusterExpectations defaults;
   return {
       .max_reply_gap = read_duration(node, "max_reply_gap").value_or(defaults.max_reply_gap),
       .max_convergence = read_duration(node, "max_convergence").value_or(defaults.max_convergence),
       .max_migration = read_duration(node, "max_migration").value_or(defaults.max_migration),
+      .max_host_recovery = read_duration(node, "max_host_recovery"),
+      .max_cross_zone_fraction = read_number(node, "max_cross_zone_fraction", 1),
       .min_connections_per_second =
           read_number(node, "min_connections_per_second", kMaxRate).value_or(0),
       .min_live_connections = read_integer(node, "min_live_connections", 0, 0, UINT32_MAX),
@@ -357,8 +385,8 @@ ClusterExpectations decode_cluster_expectations(const ConfigNode& node) {
 }
 
 Scenario decode_scenario(const ConfigNode& root, const std::string& file_name) {
-  root.check_keys({"name", "seed", "duration", "warmup", "topology", "traffic", "unsolicited",
-                   "faults", "expect", "expect_cluster"});
+  root.check_keys({"name", "seed", "duration", "warmup", "report_window", "topology", "traffic",
+                   "unsolicited", "faults", "expect", "expect_survivors", "expect_cluster"});
   Scenario scenario;
   const ConfigNode* name = root.find("name");
   scenario.name = name != nullptr ? name->as_string() : file_name;
@@ -366,6 +394,10 @@ Scenario decode_scenario(const ConfigNode& root, const std::string& file_name) {
   scenario.seed = seed != nullptr ? seed->as_uint64() : 0;
   scenario.duration = decode_duration(root.at("duration"), 1ms);
   scenario.warmup = read_duration(root, "warmup").value_or(0s);
+  const Duration min_window = std::chrono::ceil<std::chrono::milliseconds>(
+      (scenario.duration + Duration(kMaxWindowCount - 1)) / kMaxWindowCount);
+  scenario.report_window = read_duration(root, "report_window", min_window)
+                               .value_or(std::chrono::ceil<std::chrono::seconds>(min_window));
   decode_topology(root.at("topology"), scenario);
   for (const ConfigNode& item : decode_list(root.at("traffic"), 0, kMaxClassCount)) {
     scenario.classes.push_back(decode_class(item, scenario));
@@ -384,6 +416,12 @@ Scenario decode_scenario(const ConfigNode& root, const std::string& file_name) {
       scenario.classes[resolve_name(scenario.classes, entry.get_key(), entry)].expectations =
           decode_class_expectations(entry);
     }
+  }
+  if (const ConfigNode* expectations = root.find("expect_survivors")) {
+    if (const ConfigNode* max_evacuation = expectations->find("max_evacuation")) {
+      max_evacuation->throw_error("applies only to a class");
+    }
+    scenario.survivor_expectations = decode_class_expectations(*expectations);
   }
   if (const ConfigNode* expectations = root.find("expect_cluster")) {
     scenario.expectations = decode_cluster_expectations(*expectations);

@@ -2,18 +2,22 @@
 
 #include <vector>
 
+#include "sim/standin/traffic/socket_table.h"
 #include "sim/standin/traffic/statistics.h"
 
 namespace blocknat::sim {
 
-/// Attributes a connection's outcome to its class and to the faults during which it was scheduled.
+/// Attributes a connection's outcome to its class, and to the faults and the report window during
+/// which it was scheduled.
 class ConnectionRecorder {
  public:
   /// A fault's window lasts this long after its end, or after its start if it is permanent.
   static constexpr Duration kRecoveryTime = 2s;
 
   ConnectionRecorder(const Plan& plan, TrafficStatistics& statistics)
-      : warmup_(plan.scenario.warmup), statistics_(statistics) {
+      : plan_(plan), statistics_(statistics) {
+    statistics.survivor_windows.resize(
+        (plan.scenario.duration - 1ns) / plan.scenario.report_window + 1);
     statistics.classes.resize(plan.scenario.classes.size());
     statistics.warmup_classes.resize(plan.scenario.classes.size());
     statistics.faults.resize(plan.faults.size());
@@ -25,8 +29,14 @@ class ConnectionRecorder {
 
   /// Calls `update` with each ConnectionStatistics that covers the connection.
   template <typename Update>
-  void update_statistics(std::uint8_t class_index, Duration start_time, Update update) {
-    update((start_time < warmup_ ? statistics_.warmup_classes : statistics_.classes)[class_index]);
+  void update_statistics(const Socket& socket, Update update) {
+    const Duration start_time = socket.start_time;
+    const Duration measured_time = start_time - plan_.scenario.warmup;
+    update((measured_time < 0s ? statistics_.warmup_classes
+                               : statistics_.classes)[socket.class_index]);
+    if (measured_time >= 0s && !plan_.vms[socket.key.vm].has_faults) {
+      update(statistics_.survivor_windows[measured_time / plan_.scenario.report_window]);
+    }
     for (std::size_t index = 0; index < fault_windows_.size(); ++index) {
       if (start_time >= fault_windows_[index].start && start_time < fault_windows_[index].end) {
         update(statistics_.faults[index]);
@@ -40,7 +50,7 @@ class ConnectionRecorder {
     Duration end;
   };
 
-  Duration warmup_;
+  const Plan& plan_;
   TrafficStatistics& statistics_;
   std::vector<Window> fault_windows_;
 };

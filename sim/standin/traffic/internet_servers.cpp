@@ -61,6 +61,22 @@ void InternetServers::handle_packets(std::span<const Packet> packets, Duration c
   }
 }
 
+void InternetServers::count_zone_bytes(const Packet& packet, std::uint32_t border_index) {
+  const std::uint32_t index = packet.tag.vm;
+  if (packet.kind != PacketKind::Tagged || index >= plan_.vms.size() ||
+      packet.tag.observation < to_ticks(plan_.scenario.warmup) ||
+      (plan_.vms[index].has_faults && plan_.migrating_vms.contains(index))) {
+    return;
+  }
+  const PlannedVm& vm = plan_.vms[index];
+  ZoneBytes& bytes = vm.has_faults ? statistics_.other_bytes : statistics_.survivor_bytes;
+  bytes.total += get_encoded_size(packet);
+  if (plan_.scenario.get_zone(FaultTarget::Host, vm.host) !=
+      plan_.scenario.get_zone(FaultTarget::Border, border_index)) {
+    bytes.cross_zone += get_encoded_size(packet);
+  }
+}
+
 void InternetServers::answer_packet(const Packet& packet, Duration current_time) {
   const bool closes_first = (packet.tag.flags & FlowTag::kServerClose) != 0;
   const Tick current_tick = to_ticks(current_time);

@@ -30,6 +30,9 @@ class InternetServers {
   /// Sends the delayed replies and the unsolicited packets that are due.
   void advance_time(Duration current_time);
 
+  /// Records whether the outbound `packet` left its zone to reach the border.
+  void count_zone_bytes(const Packet& packet, std::uint32_t border_index);
+
  private:
   struct DelayedReply {
     Duration send_time;

@@ -44,6 +44,15 @@ void ProbeFlows::send_request(Flow& flow, Tick current_tick) {
   request.tag.class_index = kProbeClassIndex;
   if (flow.public_endpoint == 0) {
     request.tag.flags = FlowTag::kOpening;
+    Tick outage_end_tick = 0;
+    for (const HostOutage& outage : plan_.get_outages(flow.key.vm)) {
+      if (outage.end_tick <= current_tick) {
+        outage_end_tick = std::max(outage_end_tick, outage.end_tick);
+      }
+    }
+    if (outage_end_tick != 0) {
+      statistics_.host_recovery_ms.record_value(current_tick - outage_end_tick);
+    }
   } else if (!flow.gap_start_tick) {
     flow.gap_start_tick = current_tick;
   }

@@ -5,8 +5,12 @@
 
 namespace blocknat::sim {
 
+std::uint64_t Histogram::get_count() const {
+  return std::reduce(buckets.begin(), buckets.end());
+}
+
 std::uint64_t Histogram::get_quantile(double fraction) const {
-  const double rank = std::ceil(fraction * std::reduce(buckets.begin(), buckets.end()));
+  const double rank = std::ceil(fraction * get_count());
   std::uint64_t count = 0;
   for (std::size_t index = 0; index < buckets.size(); ++index) {
     count += buckets[index];

@@ -28,6 +28,7 @@ struct Histogram {
     maximum = std::max(maximum, value);
   }
 
+  std::uint64_t get_count() const;
   /// Returns the upper bound of the bucket that holds the quantile, or 0 if there are no values.
   std::uint64_t get_quantile(double fraction) const;
 };
@@ -41,9 +42,11 @@ struct ConnectionCounts {
   std::uint64_t unanswered = 0;
   /// The VM stopped during set-up. Not part of `offered`.
   std::uint64_t interrupted = 0;
+  /// Established, and then reset or timed out while the VM ran, whether or not P4 covers the flow.
+  std::uint64_t broken = 0;
 };
 BOOST_DESCRIBE_STRUCT(ConnectionCounts, (),
-                      (offered, established, refused, failed, unanswered, interrupted))
+                      (offered, established, refused, failed, unanswered, interrupted, broken))
 
 struct ConnectionStatistics {
   ConnectionCounts counts;
@@ -53,6 +56,22 @@ struct ConnectionStatistics {
   Histogram response_us;
 };
 BOOST_DESCRIBE_STRUCT(ConnectionStatistics, (), (counts, setup_us, response_us))
+
+/// The evacuated VMs of one class.
+struct EvacuationStatistics {
+  std::uint64_t vm_count = 0;
+  /// From the start of the evacuation to each VM's first established connection.
+  Histogram first_reply_ms;
+};
+BOOST_DESCRIBE_STRUCT(EvacuationStatistics, (), (vm_count, first_reply_ms))
+
+/// Outbound IP bytes that reached the router through a border in the measured time.
+struct ZoneBytes {
+  std::uint64_t total = 0;
+  /// The border is not in the zone of the VM's host.
+  std::uint64_t cross_zone = 0;
+};
+BOOST_DESCRIBE_STRUCT(ZoneBytes, (), (total, cross_zone))
 
 struct ViolationCounts {
   std::uint64_t misdelivered = 0;
@@ -132,20 +151,31 @@ struct TrafficStatistics {
   std::vector<ConnectionStatistics> warmup_classes;
   /// Connections scheduled during each fault of the plan.
   std::vector<ConnectionStatistics> faults;
+  /// Connections of the VMs without faults, by the report window in which they were scheduled.
+  std::vector<ConnectionStatistics> survivor_windows;
+  /// By class.
+  std::vector<EvacuationStatistics> evacuations;
+  /// Of the VMs without faults, and of the others that never migrate.
+  ZoneBytes survivor_bytes;
+  ZoneBytes other_bytes;
   std::vector<BorderCounts> borders;
   /// Packets that reached the router without a border.
   BorderCounts direct;
   ViolationLog violations;
   EventCounts events;
   Histogram reply_gap_ms;
+  /// For each request of a probe that has had no reply since an outage of its host, the time since
+  /// the end of that outage.
+  Histogram host_recovery_ms;
   /// In the measured time: how late the VMs sent first packets, and how long those took to reach
   /// a server.
   Histogram start_delay_us;
   Histogram outbound_delay_ms;
 };
 BOOST_DESCRIBE_STRUCT(TrafficStatistics, (),
-                      (classes, warmup_classes, faults, borders, direct, violations, events,
-                       reply_gap_ms, start_delay_us, outbound_delay_ms))
+                      (classes, warmup_classes, faults, survivor_windows, evacuations,
+                       survivor_bytes, other_bytes, borders, direct, violations, events,
+                       reply_gap_ms, host_recovery_ms, start_delay_us, outbound_delay_ms))
 
 /// Calls `visit` with the descriptor (name and pointer) of each member of a described struct.
 template <typename Struct, typename Visitor>

@@ -10,8 +10,14 @@ namespace {
 /// Bounds the burst after a stall, which would otherwise overflow socket buffers.
 constexpr int kMaxBatchesPerStep = 16;
 
-std::vector<ArrivalProcess> make_arrivals(const Plan& plan, const std::vector<bool>& is_local_vm,
+/// Each worker that ever has a VM or its replacement draws arrivals for it.
+std::vector<ArrivalProcess> make_arrivals(const Plan& plan, std::vector<bool> is_local_vm,
                                           std::uint64_t seed) {
+  for (std::size_t vm = plan.initial_vm_count; vm < plan.vms.size(); ++vm) {
+    if (is_local_vm[vm]) {
+      is_local_vm[plan.vms[vm].initial_vm] = true;
+    }
+  }
   std::vector<ArrivalProcess> arrivals;
   arrivals.reserve(plan.scenario.classes.size());
   for (std::size_t index = 0; index < plan.scenario.classes.size(); ++index) {
@@ -42,8 +48,10 @@ VmEndpoints::VmEndpoints(const Plan& plan, const std::vector<bool>& is_local_vm,
     : plan_(plan),
       sink_(sink),
       statistics_(statistics),
+      is_local_vm_(is_local_vm),
       arrivals_(make_arrivals(plan, is_local_vm, seed)),
-      stack_(plan, estimate_socket_capacity(arrivals_), *this, statistics),
+      evacuated_vms_(plan, statistics),
+      stack_(plan, estimate_socket_capacity(arrivals_), *this, evacuated_vms_, statistics),
       probes_(plan, is_local_vm, sink, statistics),
       current_vms_(plan.initial_vm_count) {
   std::iota(current_vms_.begin(), current_vms_.end(), 0);
@@ -55,6 +63,7 @@ void VmEndpoints::send_packet(const Packet& packet) {
 }
 
 void VmEndpoints::set_time(Duration current_time) {
+  current_time_ = current_time;
   current_tick_ = to_ticks(current_time);
   is_measuring_ = current_time >= plan_.scenario.warmup && current_time < plan_.get_end_time();
   stack_.set_time(current_time);
@@ -64,6 +73,8 @@ Duration VmEndpoints::advance_time(Duration current_time) {
   set_time(current_time);
   const bool is_current = stack_.run_timers();
   probes_.send_requests(current_tick_);
+  ArrivalBatch attempts = evacuated_vms_.take_attempts(current_time);
+  stack_.open_connections(attempts);
   Duration next_time = is_current ? Duration::max() : current_time;
   for (ArrivalProcess& arrivals : arrivals_) {
     open_due_connections(arrivals, current_time);
@@ -92,13 +103,14 @@ void VmEndpoints::open_due_connections(ArrivalProcess& arrivals, Duration curren
   }
 }
 
-/// Moves `arrival` to its VM's replacement, if any. Returns false if that VM is not running.
+/// Moves `arrival` to its VM's replacement, if any. Returns false unless that VM runs here.
 bool VmEndpoints::select_running_vm(Arrival& arrival) const {
   if (!plan_.vms[arrival.vm].has_faults) {
     return true;
   }
   arrival.vm = current_vms_[arrival.vm];
-  return plan_.get_resume_tick(arrival.vm, current_tick_) == current_tick_;
+  return is_local_vm_[arrival.vm] &&
+         plan_.get_resume_tick(arrival.vm, current_tick_) == current_tick_;
 }
 
 void VmEndpoints::finish_connections(Duration current_time) {
@@ -153,9 +165,13 @@ bool VmEndpoints::check_delivery(const Delivery& delivery) {
 }
 
 void VmEndpoints::start_replacement_vms(std::size_t fault_index) {
-  for (const VmReplacement& replacement : plan_.faults.at(fault_index).replacements) {
+  const PlannedFault& fault = plan_.faults.at(fault_index);
+  for (const VmReplacement& replacement : fault.replacements) {
     std::uint32_t& current_vm = current_vms_[plan_.vms[replacement.new_vm].initial_vm];
     current_vm = std::max(current_vm, replacement.new_vm);
+    if (fault.definition.action == FaultAction::EvacuateVms && is_local_vm_[replacement.new_vm]) {
+      evacuated_vms_.add_vm(replacement.new_vm, fault.start_tick, current_time_);
+    }
   }
 }
 

@@ -20,7 +20,7 @@ struct Delivery {
 /// delivered to them (P1). Times are relative to the start of the warm-up.
 class VmEndpoints : private PacketSink {
  public:
-  /// `is_local_vm` has an element per initial VM; a replacement stays in its predecessor's worker.
+  /// `is_local_vm` has an element per VM, replacements included.
   VmEndpoints(const Plan& plan, const std::vector<bool>& is_local_vm, std::uint64_t seed,
               PacketSink& sink, TrafficStatistics& statistics);
 
@@ -48,11 +48,14 @@ class VmEndpoints : private PacketSink {
   const Plan& plan_;
   PacketSink& sink_;
   TrafficStatistics& statistics_;
+  std::vector<bool> is_local_vm_;
   std::vector<ArrivalProcess> arrivals_;
+  EvacuatedVms evacuated_vms_;
   VmStack stack_;
   ProbeFlows probes_;
   /// The latest started replacement of each initial VM.
   std::vector<std::uint32_t> current_vms_;
+  Duration current_time_{};
   Tick current_tick_ = 0;
   Duration drain_deadline_ = Duration::max();
   bool is_measuring_ = false;

@@ -28,9 +28,10 @@ Packet make_outbound_packet(const Plan& plan, const SocketKey& key, Tick tick) {
 }
 
 VmStack::VmStack(const Plan& plan, std::size_t socket_capacity, PacketSink& sink,
-                 TrafficStatistics& statistics)
+                 EvacuatedVms& evacuated_vms, TrafficStatistics& statistics)
     : plan_(plan),
       sink_(sink),
+      evacuated_vms_(evacuated_vms),
       statistics_(statistics),
       recorder_(plan, statistics),
       sockets_(socket_capacity),
@@ -110,17 +111,16 @@ void VmStack::arm_timer(Socket& socket, Tick latest_tick) {
 }
 
 void VmStack::count_outcome(const Socket& socket, std::uint64_t ConnectionCounts::* outcome) {
-  recorder_.update_statistics(socket.class_index, socket.start_time,
+  recorder_.update_statistics(socket,
                               [&](ConnectionStatistics& entry) { ++(entry.counts.*outcome); });
 }
 
 void VmStack::record_latency(const Socket& socket, Histogram ConnectionStatistics::* histogram,
                              Duration server_delay) {
   const Duration latency = std::max<Duration>(current_time_ - socket.start_time - server_delay, 0s);
-  recorder_.update_statistics(socket.class_index, socket.start_time,
-                              [&](ConnectionStatistics& entry) {
-                                (entry.*histogram).record_value(to_microseconds(latency));
-                              });
+  recorder_.update_statistics(socket, [&](ConnectionStatistics& entry) {
+    (entry.*histogram).record_value(to_microseconds(latency));
+  });
 }
 
 Packet VmStack::make_packet(const Socket& socket, std::uint8_t tcp_flags) const {
@@ -274,6 +274,9 @@ void VmStack::handle_first_reply(Socket& socket, const Packet& packet) {
   }
   socket.public_endpoint = packet.tag.observation;
   count_outcome(socket, &ConnectionCounts::established);
+  if (socket.key.vm >= plan_.initial_vm_count) [[unlikely]] {
+    evacuated_vms_.record_reply(socket.key.vm, socket.class_index, current_tick_);
+  }
   if (packet.protocol == Protocol::Tcp) {
     record_latency(socket, &ConnectionStatistics::setup_us, 0s);
     ++socket.send_sequence;

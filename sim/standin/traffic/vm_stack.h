@@ -6,6 +6,7 @@
 
 #include "sim/standin/traffic/arrival_process.h"
 #include "sim/standin/traffic/connection_recorder.h"
+#include "sim/standin/traffic/evacuated_vms.h"
 #include "sim/standin/traffic/socket_table.h"
 #include "sim/standin/traffic/tagged_packet.h"
 #include "sim/standin/traffic/timer_wheel.h"
@@ -20,7 +21,7 @@ Packet make_outbound_packet(const Plan& plan, const SocketKey& key, Tick tick);
 class VmStack {
  public:
   VmStack(const Plan& plan, std::size_t socket_capacity, PacketSink& sink,
-          TrafficStatistics& statistics);
+          EvacuatedVms& evacuated_vms, TrafficStatistics& statistics);
 
   /// Sets the time, relative to the start of the warm-up, of the calls that follow.
   void set_time(Duration current_time);
@@ -87,6 +88,7 @@ class VmStack {
 
   const Plan& plan_;
   PacketSink& sink_;
+  EvacuatedVms& evacuated_vms_;
   TrafficStatistics& statistics_;
   ConnectionRecorder recorder_;
   SocketTable sockets_;

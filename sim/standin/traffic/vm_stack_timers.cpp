@@ -79,11 +79,10 @@ bool VmStack::apply_vm_faults(Socket& socket) {
     return false;
   }
   if (socket.state == SocketState::Opening) {
-    recorder_.update_statistics(socket.class_index, socket.start_time,
-                                [](ConnectionStatistics& entry) {
-                                  --entry.counts.offered;
-                                  ++entry.counts.interrupted;
-                                });
+    recorder_.update_statistics(socket, [](ConnectionStatistics& entry) {
+      --entry.counts.offered;
+      ++entry.counts.interrupted;
+    });
   }
   if (is_lost || socket.state == SocketState::Opening) {
     set_state(socket, SocketState::Free);
@@ -99,8 +98,8 @@ void VmStack::sweep_stopped_vms() {
   for (; next_fault_index_ < plan_.faults.size() &&
          plan_.faults[next_fault_index_].start_tick <= current_tick_;
        ++next_fault_index_) {
-    const Fault& fault = plan_.faults[next_fault_index_].definition;
-    if (fault.action == FaultAction::ReplaceVms || fault.target == FaultTarget::Host) {
+    const PlannedFault& fault = plan_.faults[next_fault_index_];
+    if (!fault.replacements.empty() || fault.definition.target >= FaultTarget::Host) {
       unswept_slot_count_ = sockets_.get_capacity();
     }
   }
@@ -133,8 +132,12 @@ void VmStack::expire_connection(Socket& socket, std::string_view reason) {
 
 void VmStack::break_connection(Socket& socket, std::string_view reason) {
   // In LastAck both directions are complete, so the NAT may already have ended the flow.
-  if (socket.state != SocketState::LastAck &&
-      !plan_.is_flow_exempt(socket.key.vm, socket.public_endpoint >> 16,
+  if (socket.state == SocketState::LastAck) {
+    set_state(socket, SocketState::Free);
+    return;
+  }
+  count_outcome(socket, &ConnectionCounts::broken);
+  if (!plan_.is_flow_exempt(socket.key.vm, socket.public_endpoint >> 16,
                             to_ticks(socket.start_time), current_tick_)) {
     statistics_.violations.add_violation(&ViolationCounts::broken_flows, current_tick_, [&] {
       return fmt::format(

@@ -16,9 +16,9 @@ Status announce_migrations(const RunContext& context, const PlannedFault& fault)
                               api::ApiClient::create(client_context, {.request_timeout = 3s}));
     for (std::size_t index = first_index; index < fault.migrations.size(); index += kClientCount) {
       const VmMigration& migration = fault.migrations[index];
-      BLOCKNAT_RETURN_IF_ERROR(
-          client.post(fmt::format("/v1/vms/{}/announce-migration?host={}",
-                                  get_vm_name(migration.vm), get_host_name(migration.host))));
+      BLOCKNAT_RETURN_IF_ERROR(client.post(fmt::format("/v1/vms/{}/announce-migration?host={}",
+                                                       get_vm_name(context.plan, migration.vm),
+                                                       get_host_name(migration.host))));
     }
     return {};
   };

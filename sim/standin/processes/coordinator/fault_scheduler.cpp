@@ -13,9 +13,16 @@ namespace {
 constexpr Duration kAttachTimeout = 1s;
 constexpr Duration kMigrationTimeout = 60s;
 
-bool changes_resources(const Fault& fault) {
-  return fault.action == FaultAction::MoveAddress || fault.action == FaultAction::ReplaceVms ||
-         fault.action == FaultAction::MigrateVms;
+std::string format_nodes(const std::vector<const launcher::NodeSpec*>& nodes) {
+  constexpr std::size_t kMaxNameCount = 8;
+  std::vector<std::string> names;
+  for (const auto* node : std::span(nodes).first(std::min(nodes.size(), kMaxNameCount))) {
+    names.push_back(node->name);
+  }
+  if (nodes.size() > kMaxNameCount) {
+    names.push_back(fmt::format("and {} more", nodes.size() - kMaxNameCount));
+  }
+  return fmt::to_string(fmt::join(names, ", "));
 }
 
 bool makes_unavailable(const Fault& fault) {
@@ -46,16 +53,14 @@ void FaultScheduler::advance_time(Duration run_time) {
     }
     // Resource changes build on each other, so only the earliest unfinished one proceeds.
     const bool has_changed =
-        changes_resources(faults[index].definition)
+        faults[index].definition.uses_api()
             ? !std::exchange(is_api_in_use, true) && advance_resource_fault(index, tick)
             : faults[index].start_tick <= tick && advance_node_fault(index, tick);
     if (has_changed) {
       fmt::print(stderr, "{:6.1f}s fault {}: {} {}\n",
                  to_seconds(run_time - context_.plan.scenario.warmup),
                  entry.phase == Phase::Active ? "started" : "ended",
-                 faults[index].definition.description,
-                 entry.targets.size() <= 16 ? fmt::format("{}", fmt::join(entry.targets, ", "))
-                                            : fmt::format("({} nodes)", entry.targets.size()));
+                 faults[index].definition.description, format_nodes(entry.nodes));
       publish_fault_state();
     }
   }
@@ -75,21 +80,22 @@ bool FaultScheduler::advance_node_fault(std::uint32_t index, Tick tick) {
                                ParticipantKind::Supervisor);
     return true;
   }
-  entry.targets = fault.targets;
+  std::optional<std::uint32_t> leader;
   entry.end_tick = fault.end_tick;
-  if (fault.definition.target == FaultTarget::Leader) {
-    const std::optional<std::uint32_t> leader = monitor_.find_leader();
+  if (fault.definition.target == FaultTarget::Leader || fault.definition.includes_leader) {
+    leader = monitor_.find_leader();
     if (!leader || tick >= run_end_tick) {
       return false;
     }
-    entry.targets = {*leader};
-    if (fault.definition.length) {
+    // The outages of a zone's hosts are planned.
+    if (fault.definition.length && fault.definition.target == FaultTarget::Leader) {
       entry.end_tick = std::min(tick + to_ticks(*fault.definition.length), run_end_tick);
     }
   }
   entry.phase = Phase::Active;
+  entry.nodes = context_.layout.list_fault_nodes(context_.plan, fault, leader.value_or(0));
   participants_.send_command(
-      {.type = CommandType::StartFault, .fault_index = index, .targets = entry.targets},
+      {.type = CommandType::StartFault, .fault_index = index, .leader = leader.value_or(0)},
       ParticipantKind::Supervisor);
   return true;
 }
@@ -127,11 +133,7 @@ bool FaultScheduler::advance_resource_fault(std::uint32_t index, Tick tick) {
         participants_.send_command({.type = CommandType::StartFault, .fault_index = index},
                                    ParticipantKind::VmWorker);
       }
-      const Duration attach_timeout = fault.replacements.empty() ? 0s : kAttachTimeout;
-      const Duration wait = fault.migrations.empty() ? attach_timeout : kMigrationTimeout;
-      request_ = std::async(std::launch::async, [this, index, wait] {
-        return api_client_.apply(make_fault_manifest(context_, index), wait);
-      });
+      request_ = std::async(std::launch::async, &FaultScheduler::send_request, this, index);
     }
     return false;
   }
@@ -151,6 +153,20 @@ bool FaultScheduler::advance_resource_fault(std::uint32_t index, Tick tick) {
   return true;
 }
 
+Result<boost::json::value> FaultScheduler::send_request(std::uint32_t index) {
+  const PlannedFault& fault = context_.plan.faults[index];
+  if (fault.definition.action == FaultAction::ConfirmDown) {
+    for (const std::uint32_t zone : fault.targets) {
+      BLOCKNAT_RETURN_IF_ERROR(
+          api_client_.post(fmt::format("/v1/zones/{}/confirm-down", get_zone_name(zone))));
+    }
+    return {};
+  }
+  const Duration attach_timeout = fault.replacements.empty() ? 0s : kAttachTimeout;
+  return api_client_.apply(make_fault_manifest(context_, index),
+                           fault.migrations.empty() ? attach_timeout : kMigrationTimeout);
+}
+
 /// A permanent fault ends its group at once: the remaining nodes must converge without its targets.
 void FaultScheduler::publish_fault_state() {
   FaultState fault_state{.recovery_start_time = get_monotonic_time()};
@@ -161,9 +177,7 @@ void FaultScheduler::publish_fault_state() {
       fault_state.recovery_start_time.reset();
     }
     if (entry.phase == Phase::Active && makes_unavailable(fault)) {
-      for (const std::uint32_t target : entry.targets) {
-        fault_state.unavailable_nodes.insert(&context_.layout.get_node(fault.target, target));
-      }
+      fault_state.unavailable_nodes.insert(entry.nodes.begin(), entry.nodes.end());
     }
   }
   monitor_.set_fault_state(std::move(fault_state));

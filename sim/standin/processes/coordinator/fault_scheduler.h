@@ -34,7 +34,7 @@ class FaultScheduler {
 
   struct Entry {
     Phase phase = Phase::Waiting;
-    std::vector<std::uint32_t> targets;
+    std::vector<const launcher::NodeSpec*> nodes;
     Tick end_tick = kNever;
     std::shared_future<Status> announcement;
     std::optional<MonotonicTime> migration_start_time;
@@ -44,6 +44,7 @@ class FaultScheduler {
   bool advance_node_fault(std::uint32_t index, Tick tick);
   bool advance_announcement(std::uint32_t index);
   bool advance_resource_fault(std::uint32_t index, Tick tick);
+  Result<boost::json::value> send_request(std::uint32_t index);
   void publish_fault_state();
 
   const RunContext& context_;

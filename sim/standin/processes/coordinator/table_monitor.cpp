@@ -1,5 +1,8 @@
 #include "sim/standin/processes/coordinator/table_monitor.h"
 
+#include <regex>
+#include <sstream>
+
 #include "io/clock.h"
 
 namespace blocknat::sim {
@@ -62,6 +65,7 @@ void TableMonitor::run_monitor(const std::stop_token& stop_token) {
     }
     if (is_last_round && !convergence_ && end_time == kNoDeadline) {
       run_final_audit(stop_token);
+      read_refusal_counts();
       break;
     }
     std::this_thread::sleep_for(kConvergencePollInterval);
@@ -192,6 +196,20 @@ void TableMonitor::measure_end_state() {
     used_port_count += status ? status->used_port_count : 0;
   }
   observations_.leased_port_utilization = used_port_count / std::max(leased_port_count, 1.0);
+}
+
+void TableMonitor::read_refusal_counts() {
+  const std::regex sample(R"re(^blocknat_agent_refusals_total\{reason="(\w+)"\} ([1-9]\S*))re");
+  for (const auto& page : reader_.read_pages(list_available(context_.layout.agents), "/metrics",
+                                             kRequiredPageTimeout)) {
+    std::istringstream lines(page.value_or(""));
+    std::smatch match;
+    for (std::string line; std::getline(lines, line);) {
+      if (std::regex_match(line, match, sample)) {
+        observations_.refusal_counts[match[1]] += std::stod(match[2]);
+      }
+    }
+  }
 }
 
 void TableMonitor::run_final_audit(const std::stop_token& stop_token) {

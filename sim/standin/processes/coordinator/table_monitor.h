@@ -57,6 +57,7 @@ class TableMonitor {
   void follow_fault_state();
   bool poll_convergence(Convergence& convergence);
   void measure_end_state();
+  void read_refusal_counts();
   void run_final_audit(const std::stop_token& stop_token);
   std::vector<LeaseRow> read_leases(const NodeReader::Nodes& nodes, bool is_required);
 

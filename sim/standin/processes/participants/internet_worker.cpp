@@ -69,8 +69,7 @@ class InternetWorker final : public TrafficWorker, private PacketSink {
       if (border::is_looped_probe(record.packet)) [[unlikely]] {
         loop_probe(record.packet);
       } else if (record.kind == link::RecordKind::Packet) {
-        receive_packet(record.packet,
-                       is_direct ? statistics_.direct : statistics_.borders[border_index]);
+        receive_packet(record.packet, border_index);
       } else if (record.kind == link::RecordKind::Hello && !is_direct) {
         router_.handle_hello(border_index, record.get_hello_state(),
                              get_monotonic_time().time_since_epoch());
@@ -88,10 +87,16 @@ class InternetWorker final : public TrafficWorker, private PacketSink {
     }
   }
 
-  void receive_packet(std::span<const std::uint8_t> bytes, BorderCounts& counts) {
+  /// A `border_index` past the last border stands for direct egress.
+  void receive_packet(std::span<const std::uint8_t> bytes, std::size_t border_index) {
+    const bool is_direct = border_index == borders_.size();
+    BorderCounts& counts = is_direct ? statistics_.direct : statistics_.borders[border_index];
     Packet& packet = batch_[batch_size_++];
     decode_packet(bytes, packet);
     ++counts.outbound;
+    if (context_.plan.scenario.zone_count > 1 && !is_direct) {
+      servers_.count_zone_bytes(packet, border_index);
+    }
     counts.outbound_probes += packet.tag.class_index == kProbeClassIndex ? 1 : 0;
     if (batch_size_ == kBatchSize) {
       deliver_batch(get_run_time().value_or(0s));

@@ -1,8 +1,9 @@
 #include "sim/standin/processes/participants/node_faults.h"
 
 #include <algorithm>
-#include <numeric>
 #include <set>
+
+#include "sim/standin/processes/network/prefix_cover.h"
 
 namespace blocknat::sim {
 namespace {
@@ -33,27 +34,46 @@ std::set<Ipv4Address> list_addresses(const Layout& layout, PeerKind peer) {
   return addresses;
 }
 
-}  // namespace
-
-NodeFaults::Nodes NodeFaults::find_nodes(std::size_t fault_index,
-                                         const std::vector<std::uint32_t>& targets) const {
-  Nodes nodes;
-  for (const std::uint32_t index : targets) {
-    nodes.push_back(&context_.layout.get_node(get_fault(fault_index).target, index));
+/// Returns rules that separate `members` from all other nodes of the kinds `peers`.
+std::vector<LinkFaultRule> make_zone_rules(const Layout& layout, const NodeFaults::Nodes& members,
+                                           const std::vector<PeerKind>& peers) {
+  std::set<Ipv4Address> blocked;
+  std::set<Ipv4Address> reachable{layout.coordinator.address, layout.fabric_address};
+  for (const PeerKind peer :
+       {PeerKind::Controller, PeerKind::Border, PeerKind::Host, PeerKind::Router}) {
+    (std::ranges::count(peers, peer) != 0 ? blocked : reachable)
+        .merge(list_addresses(layout, peer));
   }
-  return nodes;
+  for (const auto* workers : {&layout.vm_workers, &layout.uplinks, &layout.egress_ports}) {
+    for (const WorkerSpec& worker : *workers) {
+      // With rack switches, the workers of other zones would split their machines' prefixes.
+      if (worker.is_local) {
+        reachable.insert(worker.endpoint.address);
+      }
+    }
+  }
+  for (const NodeSpec* node : members) {
+    blocked.erase(node->address);
+    reachable.insert(node->address);
+  }
+  std::vector<LinkFaultRule> rules;
+  for (const auto& [address, length] : compute_prefix_cover(blocked, reachable)) {
+    rules.push_back({address, length, kPartition});
+  }
+  return rules;
 }
 
+}  // namespace
+
 Status NodeFaults::save_old_disks() {
+  const Layout& layout = context_.layout;
   std::set<const NodeSpec*> nodes;
-  for (std::size_t index = 0; index < context_.plan.faults.size(); ++index) {
-    std::vector<std::uint32_t> targets = context_.plan.faults[index].targets;
-    if (get_fault(index).target == FaultTarget::Leader) {
-      targets.resize(context_.layout.controllers.size());
-      std::iota(targets.begin(), targets.end(), 0);
-    }
-    if (get_fault(index).disk == RestartDisk::Old) {
-      std::ranges::copy(find_nodes(index, targets), std::inserter(nodes, nodes.end()));
+  for (const PlannedFault& fault : context_.plan.faults) {
+    for (std::uint32_t leader = 0;
+         fault.definition.disk == RestartDisk::Old && leader < layout.controllers.size();
+         ++leader) {
+      std::ranges::copy(layout.list_fault_nodes(context_.plan, fault, leader),
+                        std::inserter(nodes, nodes.end()));
     }
   }
   for (const NodeSpec* node : nodes) {
@@ -66,12 +86,25 @@ Status NodeFaults::save_old_disks() {
 
 Status NodeFaults::start_fault(std::size_t fault_index, const Nodes& nodes) {
   nodes_by_active_fault_[fault_index] = nodes;
+  const Fault& fault = get_fault(fault_index);
+  if (fault.target == FaultTarget::Zone && fault.action == FaultAction::Partition) {
+    zone_rules_by_fault_[fault_index] = make_zone_rules(context_.layout, nodes, fault.peers);
+  }
+  // A zone fails at once, but the exit of each large process takes time.
+  if (fault.target == FaultTarget::Zone && fault.action == FaultAction::Kill) {
+    for (const NodeSpec* node : nodes) {
+      if (node->is_local && cluster_.get_node_state(node->name) == NodeState::Running) {
+        BLOCKNAT_RETURN_IF_ERROR(cluster_.pause_node(node->name));
+      }
+    }
+  }
   return update_nodes(nodes, RestartDisk::Keep);
 }
 
 Status NodeFaults::end_fault(std::size_t fault_index) {
   const Nodes nodes = std::move(nodes_by_active_fault_[fault_index]);
   nodes_by_active_fault_.erase(fault_index);
+  zone_rules_by_fault_.erase(fault_index);
   return update_nodes(nodes, get_fault(fault_index).disk);
 }
 
@@ -98,7 +131,9 @@ Status NodeFaults::update_nodes(const Nodes& nodes, RestartDisk disk) {
 std::set<PeerKind> NodeFaults::list_partitioned_peers(const NodeSpec& node) const {
   std::set<PeerKind> peers;
   for (const Fault* fault : list_active_faults(node)) {
-    peers.insert(fault->peers.begin(), fault->peers.end());
+    if (fault->target != FaultTarget::Zone) {
+      peers.insert(fault->peers.begin(), fault->peers.end());
+    }
     // A power-off can take seconds to detach the kernel programs, which would keep opening flows.
     if (fault->action == FaultAction::Kill && node.kind == launcher::NodeKind::Agent &&
         context_.settings.uses_namespaces()) {
@@ -159,6 +194,7 @@ Status NodeFaults::update_link_rules(const NodeSpec& node) {
   for (const PeerKind peer : list_partitioned_peers(node)) {
     add_partition_rules(node, peer, rules);
   }
+  add_zone_rules(node, rules);
   // A connection between etcd members is cut only by the rules of the member that opened it.
   for (const NodeSpec& other : context_.layout.controllers) {
     if (node.kind == launcher::NodeKind::Controller && &other != &node &&
@@ -187,6 +223,22 @@ void NodeFaults::move_rules_to_fabric(const NodeSpec& node, std::vector<LinkFaul
   for (LinkFaultRule& rule : rules) {
     rule.fault = {.throttle_mbit_per_second = rule.fault.throttle_mbit_per_second,
                   .control_fraction = rule.fault.control_fraction};
+  }
+}
+
+void NodeFaults::add_zone_rules(const NodeSpec& node, std::vector<LinkFaultRule>& rules) const {
+  for (const auto& [fault_index, zone_rules] : zone_rules_by_fault_) {
+    const Nodes& members = nodes_by_active_fault_.at(fault_index);
+    if (std::ranges::count(members, &node) != 0) {
+      rules.insert(rules.end(), zone_rules.begin(), zone_rules.end());
+    } else if (node.kind == launcher::NodeKind::Controller &&
+               std::ranges::count(get_fault(fault_index).peers, PeerKind::Controller) != 0) {
+      for (const NodeSpec* member : members) {
+        if (member->kind == launcher::NodeKind::Controller) {
+          rules.push_back({member->address, 32, kPartition});
+        }
+      }
+    }
   }
 }
 

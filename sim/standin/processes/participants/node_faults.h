@@ -20,9 +20,6 @@ class NodeFaults {
   NodeFaults(const RunContext& context, launcher::LocalCluster& cluster)
       : context_(context), cluster_(cluster) {}
 
-  /// Returns the processes, on any machine, of the `targets` of the fault at `fault_index`.
-  Nodes find_nodes(std::size_t fault_index, const std::vector<std::uint32_t>& targets) const;
-
   /// Copies the disks of the nodes that may restart with `disk: old`.
   [[nodiscard]] Status save_old_disks();
   [[nodiscard]] Status start_fault(std::size_t fault_index, const Nodes& nodes);
@@ -41,10 +38,14 @@ class NodeFaults {
   void add_partition_rules(const launcher::NodeSpec& node, PeerKind peer,
                            std::vector<LinkFaultRule>& rules) const;
 
+  void add_zone_rules(const launcher::NodeSpec& node, std::vector<LinkFaultRule>& rules) const;
+
   const RunContext& context_;
   launcher::LocalCluster& cluster_;
   FabricFaults fabric_faults_;
   std::map<std::size_t, Nodes> nodes_by_active_fault_;
+  /// For each active partition of a zone, the rules of the nodes inside it.
+  std::map<std::size_t, std::vector<LinkFaultRule>> zone_rules_by_fault_;
 };
 
 }  // namespace blocknat::sim

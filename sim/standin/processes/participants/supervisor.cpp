@@ -69,7 +69,8 @@ class Supervisor final : public Participant {
   }
 
   void start_fault(const Command& command) {
-    const NodeFaults::Nodes nodes = faults_.find_nodes(command.fault_index, command.targets);
+    const NodeFaults::Nodes nodes = context_.layout.list_fault_nodes(
+        context_.plan, context_.plan.faults.at(command.fault_index), command.leader);
     for (const NodeSpec* node : nodes) {
       sample_node(*node, is_measuring_);
     }
@@ -160,6 +161,9 @@ Result<launcher::ClusterOptions> make_cluster_options(
   options.directory = context.settings.work_directory;
   options.authority_directory = get_authority_directory(context.settings.credentials_directory);
   options.uses_test_programs = needs_test_programs(context);
+  // The power controls of a zone fail with it.
+  options.has_fence_command =
+      std::ranges::count(context.plan.scenario.faults, FaultTarget::Zone, &Fault::target) == 0;
   options.program_directory = context.settings.daemon_directory;
   for (const auto* nodes : {&layout.controllers, &layout.borders, &layout.agents}) {
     options.nodes.insert(options.nodes.end(), nodes->begin(), nodes->end());

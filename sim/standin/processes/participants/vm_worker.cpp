@@ -6,7 +6,7 @@ namespace blocknat::sim {
 namespace {
 
 std::vector<bool> find_local_vms(const RunContext& context, std::uint32_t worker_index) {
-  std::vector<bool> is_local_vm(context.plan.initial_vm_count);
+  std::vector<bool> is_local_vm(context.plan.vms.size());
   for (std::size_t vm = 0; vm < is_local_vm.size(); ++vm) {
     is_local_vm[vm] = context.get_vm_worker_index(vm) == worker_index;
   }
