@@ -94,6 +94,8 @@ def main() -> None:
         "connections_per_second", "connections_per_cpu_second", "peak_live_connections", "lease_count"]))
     violations = {kind: count for kind, count in report["violations"].items() if count}
     print(f"violations={violations}", report["total"], "start_delay_us", report["start_delay_us"])
+    print("refusals:", report["refusal_reasons"], "in the warm-up:", report["warmup"]["refused"])
+    print("p99 by window, ms:", *(f"{window['setup_us']['p99'] / 1000:.1f}" for window in report["survivor_windows"]))
     print(*report["violation_examples"][:1])
 
 

@@ -36,7 +36,8 @@ TEST(ZoneTest, RejectsFaultsThatCannotApply) {
            {"action: evacuate_vms, target: zone", "0 candidates"},
            {"action: evacuate_vms, target: zone, indexes: [0, 1]", "requires a running host"}}) {
     const auto context = make_run_context(
-        {.scenario_text = kTestTopology + make_zone_scenario("faults: [{at: 1s, " + fault + "}]")});
+        {.scenario_text =
+             kTestTopology + make_zone_scenario(fmt::format("faults: [{{at: 1s, {}}}]", fault))});
     ASSERT_FALSE(context) << fault;
     EXPECT_THAT(context.error().message, HasSubstr(message));
   }
