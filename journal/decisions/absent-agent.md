@@ -66,10 +66,11 @@ They cannot reach a host whose agent is absent, nor one that is cut off, and the
 last policy or stop, and stopping at a deadline ends every flow of a host whose agent is dead, which the product promises not to do. A session in the
 guard would cover only the first case, and would make the guard a second agent with the host's key. The borders cannot enforce the limits, which need
 the flows. Revoking the host is the way to stop its traffic meanwhile.
+`test_destination_that_is_denied_while_the_agent_is_dead_gets_no_new_flow` is expected to fail.
 
 ## Bridges with STP
 
 A new gateway port forwards only after twice the forward delay, 30 s by default, and the VM kept its old path for that time. Linux refuses to set a
 port's state while its own STP runs. Stopping the VM instead would interrupt every bridged VM at an unrelated rule. Each VM on such a bridge therefore has
 a standby port from its attachment: a locked veth without rules or broadcasts, which needs no `nft`. It costs one pair for each VM. A rule in that port's
-first two delays still waits. The test is `test_first_rule_on_a_bridge_with_stp_waits_for_no_forward_delay`.
+first two delays [stops the VM](../bugs/host-rules/N530-rule-before-standby-port.md). The test is `test_first_rule_on_a_bridge_with_stp_waits_for_no_forward_delay`.

@@ -168,6 +168,11 @@ void FastPathDriver::poll_counters() {
 void FastPathDriver::write_metrics(MetricsWriter& metrics) const {
   fastpath::write_metrics(fast_path_.get_programs(), metrics,
                           fast_path_.get_failure_count() + failed_update_count_);
+  if (fast_path_.get_programs() == nullptr) {
+    // A predecessor's programs forward and count while this process loads its own.
+    fastpath::write_traffic_metrics(store_.get_maps().counters.sum_counters<fastpath::Counters>(),
+                                    metrics);
+  }
   const auto counters =
       store_.get_maps().program_counters.sum_counters<fastpath::ProgramCounters>();
   metrics.add_counter("blocknat_fast_path_opened_flows_total", "Flows that the kernel has opened.",

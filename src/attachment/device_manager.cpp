@@ -229,6 +229,9 @@ std::string DeviceManager::get_error(VmId vm_id) const {
   if (!attachment->device.get_binding()) {
     return attachment->error;
   }
+  if (attachment->device.get_binding()->is_blocked) {
+    return "the host's rules need its gateway port, which waits for the bridge to forward";
+  }
   return down_vm_ids_.contains(vm_id)
              ? "it is down; set it up with `ip link set`"
              : attachment->guest.get_error(attachment->request.vm->interface());

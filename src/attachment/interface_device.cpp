@@ -133,6 +133,9 @@ Packets InterfaceDevice::receive_packets() {
 }
 
 bool InterfaceDevice::would_bypass_rules() const {
+  if (binding_ && binding_->is_blocked) {
+    return true;
+  }
   return binding_ && binding_->watch_index != 0 && !is_own_tap_ &&
          (context_.guest_watcher->get_enforced_rules(binding_->watch_index) &
           ~(binding_->applied_rules | get_socket_rules(binding_->bridge_index != 0))) != 0;

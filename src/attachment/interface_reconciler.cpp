@@ -451,6 +451,12 @@ void InterfaceReconciler::assign_gateway_ports(Plan& plan, const LinkTable& link
     } else {
       binding = make_forwarding_error(*state.vm);
     }
+    if (binding && binding->path != PacketPath::GatewayPort) {
+      // Any other bridge forwards on a new port within a second, until which the VM continues,
+      // unless it is blocked already.
+      const Link* bridge = links.find_by_index(binding->bridge_index);
+      binding->is_blocked |= bridge != nullptr && (bridge->has_stp || !bridge->is_up);
+    }
   }
 }
 

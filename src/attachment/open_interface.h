@@ -35,6 +35,9 @@ struct Binding : DeviceIdentity {
   PacketPath path = PacketPath::UserSpace;
   /// See get_applied_rules.
   fastpath::RuleKinds applied_rules = 0;
+  /// The VM has rules that need its gateway port, which its bridge blocks. It keeps its flows, but
+  /// passes no packet.
+  bool is_blocked = false;
   /// The host routes between the VM's interface and its gateway port, to one MAC address.
   bool is_routed = false;
   unsigned mtu = 0;

@@ -72,6 +72,18 @@ void Attachments::detach_program(unsigned interface_index,
   });
 }
 
+void Attachments::withdraw_program(int program_descriptor) {
+  loop_.post([=, this] {
+    const MonotonicTime current_time = get_monotonic_time();
+    for (auto& [key, request] : requests_) {
+      if (request.program_descriptor == program_descriptor) {
+        request.detach_time = current_time;
+      }
+    }
+    detach_due_programs(current_time);
+  });
+}
+
 void Attachments::detach_due_programs(MonotonicTime time) {
   MonotonicTime next_time = kNoDeadline;
   for (auto entry = requests_.begin(); entry != requests_.end();) {

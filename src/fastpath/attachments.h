@@ -38,6 +38,8 @@ class Attachments {
   /// The program stays for `delay`, within which an attach_program needs no new link.
   void detach_program(unsigned interface_index, const std::function<void()>& on_detaching = {},
                       Duration delay = {});
+  /// Detaches the program from each interface whose latest request has it.
+  void withdraw_program(int program_descriptor);
   /// Detaches a predecessor's programs from the interfaces and hooks that have no request.
   void detach_inherited_programs(const std::function<void()>& on_detached = {});
 

@@ -6,10 +6,12 @@ void write_metrics(const BpfObject* object, MetricsWriter& writer, std::size_t f
   writer.add_gauge("blocknat_fast_path_enabled",
                    "1 if the kernel fast path is loaded, and no attachment or update has failed.",
                    object != nullptr && failure_count == 0 ? 1 : 0);
-  if (object == nullptr) {
-    return;
+  if (object != nullptr) {
+    write_traffic_metrics(object->read_counters(), writer);
   }
-  const Counters counters = object->read_counters();
+}
+
+void write_traffic_metrics(const Counters& counters, MetricsWriter& writer) {
   for (const auto& [direction, count] :
        {std::pair{"outbound", counters.outbound}, {"inbound", counters.inbound}}) {
     writer.add_counter("blocknat_fast_path_packets_total",

@@ -69,6 +69,8 @@ class TcxLink final : public ProgramLink {
  public:
   explicit TcxLink(LinkPin pin) : pin_(std::move(pin)), link_(pin_.find_object()) {}
 
+  bool has_link() const { return link_.is_valid(); }
+
   Status attach(int program_descriptor, const LinkTarget& target) {
     target_ = target;
     if (link_.is_valid() && set_program(program_descriptor)) {
@@ -146,20 +148,23 @@ class IndexCheckingLink final : public ProgramLink {
         dispatcher,
         BpfObject::load(make_index_dispatcher(target.interface_index), {}, shared_descriptors));
     dispatcher_ = std::move(dispatcher);
-    BLOCKNAT_RETURN_IF_ERROR(
-        dispatcher_.store_program("target_program", /*index=*/0, program_descriptor));
+    // A predecessor's link gets the new dispatcher below, which must not interrupt it.
+    if (link_.has_link()) {
+      BLOCKNAT_RETURN_IF_ERROR(store_program(program_descriptor));
+    }
     BLOCKNAT_RETURN_IF_ERROR(
         array_pin_.pin_object(dispatcher_.get_map_descriptor("target_program")));
     Status status = link_.attach(dispatcher_.get_program_descriptor("blocknat_index"), target);
     if (!status && !array.is_valid()) {
       array_pin_.unpin_object();
     }
-    return status;
+    // A new link runs for an RCU grace period before it can be pinned. The program starts only now,
+    // so that it outlives this process once it has forwarded a packet.
+    return status ? store_program(program_descriptor) : status;
   }
 
   Status set_program(int program_descriptor) override {
-    BLOCKNAT_RETURN_IF_ERROR(
-        dispatcher_.store_program("target_program", /*index=*/0, program_descriptor));
+    BLOCKNAT_RETURN_IF_ERROR(store_program(program_descriptor));
     return link_.set_program(dispatcher_.get_program_descriptor("blocknat_index"));
   }
 
@@ -169,6 +174,10 @@ class IndexCheckingLink final : public ProgramLink {
   }
 
  private:
+  Status store_program(int program_descriptor) {
+    return dispatcher_.store_program("target_program", /*index=*/0, program_descriptor);
+  }
+
   LinkPin array_pin_;
   TcxLink link_;
   BpfObject dispatcher_;

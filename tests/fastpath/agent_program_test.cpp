@@ -73,6 +73,10 @@ TEST_F(AgentProgramTest, MergedReplyReachesOnlyTheGuestForWhichItWasTranslated) 
   const std::array<std::uint32_t, 3> label{0, static_cast<std::uint32_t>(port - ports.begin()),
                                            port->version};
   const auto addresses = std::bit_cast<std::array<MacAddress, 2>>(label);
+  const std::uint32_t output_key = 1;
+  ASSERT_TRUE(agent_->get_programs()
+                  .get_map("merger_devices")
+                  .store_value(&output_key, &kUnderlayInterface));
   const auto deliver_reply = [&] {
     return run_program(agent_->get_programs(), "deliver_merged", kUnderlayInterface,
                        {addresses[0], addresses[1], make_datagram(kServer, {kVmAddress, 5000})});

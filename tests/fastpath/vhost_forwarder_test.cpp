@@ -164,6 +164,22 @@ TEST_F(VhostForwarderTest, OpensNoFlowOnATupleThatMayHaveALongHold) {
   EXPECT_FALSE(translate_request(make_datagram({kVmAddress, 40001}, kServer)));
 }
 
+TEST_F(VhostForwarderTest, GivesEachConnectionItsOwnPortInACrowdedPool) {
+  // Of 256 ports. The agent's own search skips the unused ports from 192 flows on.
+  constexpr std::uint16_t kFlowCount = 200;
+  std::set<std::uint16_t> used_ports;
+  for (std::uint16_t index = 0; index < kFlowCount; ++index) {
+    const Endpoint server{Ipv4Address(0x0b000001 + index), 443};
+    const Bytes syn = make_segment({kClient, server, 0, 0, kTcpSyn, 65535});
+    agent->send_from_vm(0, syn);
+    agent->run_timers();
+    ASSERT_TRUE(translate_request(syn));
+    used_ports.insert(public_endpoint.port);
+  }
+
+  EXPECT_EQ(used_ports.size(), kFlowCount);
+}
+
 TEST_F(VhostForwarderTest, DeliversNoReplyAfterTheIdleTimeout) {
   ASSERT_TRUE(translate_request() && translate_reply());
 

@@ -11,4 +11,8 @@ TCP replies for 50 ms. A pair whose output end had moved to another namespace st
 erases an entry when its device is deleted or leaves the namespace, so this needs no agent. It costs two array lookups
 for each merged segment. The standby gateway ports and the shared tunnel port add no redirect.
 
-**Test.** `test_merged_replies_reach_no_foreign_device`.
+**The remainder.** The agent also detached the pair's program by its index, which removed the program of a VM that had taken that index.
+It now withdraws the program itself. Before Linux 6.6 it restored the filter on any device with the index, whose frames were then
+dropped. The program now passes the frames of every device but the DEVMAP's.
+
+**Tests.** `test_merged_replies_reach_no_foreign_device`, `ReplyMergerTest`.

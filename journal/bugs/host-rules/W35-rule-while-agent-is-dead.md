@@ -1,6 +1,8 @@
 # W35: a firewall rule that is added while the agent is dead is ignored
 
-**Open.** An independent tester, a model, added an nftables drop rule after killing the agent. The guest kept connecting until an
+**Fixed for the host's rules** by [the guard](../../decisions/absent-agent.md), **and open for the control plane's policy.** The rest of this note predates that.
+
+An independent tester, a model, added an nftables drop rule after killing the agent. The guest kept connecting until an
 agent ran again. Rules from before the crash apply, and so does any new rule for a VM that is already on the `gateway_port` path.
 
 **Cause.** On the `direct` and `transmit` paths the program takes each frame before netfilter sees it. Only the daemon can move a VM
@@ -18,4 +20,4 @@ Only the fourth of these options was built:
 
 **Cost.** None while it is open: nothing changed.
 
-**Test.** `test_rule_that_is_added_while_the_agent_is_dead_applies` in `tests/cluster/hosts/test_host_policy.py`, expected to fail.
+**Test.** `test_destination_that_is_denied_while_the_agent_is_dead_gets_no_new_flow`, expected to fail.

@@ -47,8 +47,8 @@ struct TableView {
   VmLimits* limits = nullptr;
   /// False only if no kernel program and no other thread uses the memory.
   bool is_shared = true;
-  /// True for a user that forwards while no agent ends idle flows, as kernel programs do.
-  bool checks_idle_timeout = false;
+  /// True for a user that also forwards while no agent runs, as kernel programs do.
+  bool may_lack_agent = false;
   FlowListener* listener = nullptr;
 };
 #endif
@@ -120,12 +120,12 @@ inline void signal_agent(const Context& context);
 constexpr bool has_other_writers(const Context& /*context*/) {
   return true;
 }
-constexpr bool checks_idle_timeout(const Context& /*context*/) {
+constexpr bool may_lack_agent(const Context& /*context*/) {
   return true;
 }
 #else
-inline bool checks_idle_timeout(const Context& context) {
-  return context.view->checks_idle_timeout;
+inline bool may_lack_agent(const Context& context) {
+  return context.view->may_lack_agent;
 }
 inline bool has_other_writers(const Context& context) {
   return context.view->is_shared;

@@ -121,18 +121,15 @@ constexpr uint32_t get_position(const PortSearch& search, uint32_t index) {
                                       : search.port_count - 1 - (index - search.leading_count);
 }
 
-inline SearchStage get_first_stage(const Key& key, const VmState& vm) {
-#ifdef __bpf__
-  // Only the agent resolves a collision, and it may be absent.
-  const bool is_crowded = false;
-#else
-  // TCP detects a collision, and then obtains more ports. It does not search a large, crowded pool.
+inline SearchStage get_first_stage(const Context& context, const VmState& vm) {
+  // The agent resolves a TCP collision, and then obtains more ports. It therefore does not search a
+  // large, crowded pool.
   constexpr uint32_t kMinCrowdedFlowCount = 192;
   const auto live_count = static_cast<uint32_t>(load_shared(vm.live_count));
-  const bool is_crowded = key.protocol == IpProtocol::Tcp && live_count >= kMinCrowdedFlowCount &&
+  const bool is_crowded = !may_lack_agent(context) && context.key.protocol == IpProtocol::Tcp &&
+                          live_count >= kMinCrowdedFlowCount &&
                           3 * live_count > 2 * load_shared(vm.tcp_port_count);
-#endif
-  return prefers_unused_port(key) && tracks_used_ports(vm) && !is_crowded
+  return prefers_unused_port(context.key) && tracks_used_ports(vm) && !is_crowded
              ? SearchStage::UnusedPorts
              : SearchStage::PreferredPorts;
 }
@@ -215,7 +212,7 @@ inline OpenResult open_flow(Context& context, const VmState& vm,
   }
   PortSearch search{.result = OpenResult::NeedsPort};
 #pragma nounroll
-  for (auto stage = static_cast<uint32_t>(get_first_stage(context.key, vm));
+  for (auto stage = static_cast<uint32_t>(get_first_stage(context, vm));
        stage <= static_cast<uint32_t>(SearchStage::AllPorts) &&
        start_search_stage(&context, &search, stage) != 0;
        ++stage) {

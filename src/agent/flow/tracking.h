@@ -199,7 +199,7 @@ BLOCKNAT_FLOW_INLINE inline Verdict admit_inbound_packet(Context& context, const
     control.flags |= flow.protocol != IpProtocol::Tcp ? kHasStream : 0;
     return commit_control(context, record, control) ? Verdict::Held : Verdict::Contended;
   }
-  if (checks_idle_timeout(context) &&
+  if (may_lack_agent(context) &&
       flow.control.get_age_ms(control.time_ms) >
           vm.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
     return Verdict::Expired;

@@ -127,7 +127,7 @@ class NewFlowPrefetcher {
   void prefetch_range() {
     flow::Context context = make_context();
     const flow::VmState& state = *view_->state;
-    const auto stage = static_cast<std::uint32_t>(flow::get_first_stage(key_, state));
+    const auto stage = static_cast<std::uint32_t>(flow::get_first_stage(context, state));
     if (flow::tracks_used_ports(state)) {
       for (std::uint32_t lane = 1; lane < flow::kTrafficLaneCount; ++lane) {
         __builtin_prefetch(&state.traffic[lane]);

@@ -27,6 +27,11 @@ VethPairOptions make_pair_options(Ipv4Address underlay_address) {
           .queue_count = std::clamp(std::thread::hardware_concurrency(), 1U, kMaxQueueCount)};
 }
 
+bool has_same_indexes(const VethPair& pair, const VethPairOptions& options) {
+  return if_nametoindex(options.name.c_str()) == pair.index &&
+         if_nametoindex(options.peer_name.c_str()) == pair.peer_index;
+}
+
 /// Fills `devices`, the programs' `merger_devices`.
 Status register_pair(const VethPair& pair, const VethPairOptions& options, const BpfMap& devices) {
   constexpr std::uint32_t kInputKey = 0;
@@ -34,8 +39,7 @@ Status register_pair(const VethPair& pair, const VethPairOptions& options, const
   BLOCKNAT_RETURN_IF_ERROR(devices.store_value(&kInputKey, &pair.index));
   BLOCKNAT_RETURN_IF_ERROR(devices.store_value(&kOutputKey, &pair.peer_index));
   // Another device may have taken an index before its entry was stored.
-  if (if_nametoindex(options.name.c_str()) != pair.index ||
-      if_nametoindex(options.peer_name.c_str()) != pair.peer_index) {
+  if (!has_same_indexes(pair, options)) {
     return make_error("veth {} was removed during its creation", options.name);
   }
   return {};
@@ -83,9 +87,8 @@ void ReplyMerger::check_demand(WorkerThread& worker, MonotonicTime current_time)
     spdlog::warn("the veth pair that merges replies passes no packet, and will be replaced");
     flow::store_shared(settings_.merger_index, 0);
   }
-  if (output_index_ != 0) {
-    attachments_.detach_program(std::exchange(output_index_, 0));
-  }
+  // Another device may have the previous pair's interface index by now.
+  attachments_.withdraw_program(programs_.get_program_descriptor("deliver_merged"));
   next_creation_time_ = current_time + kMinCreationInterval;
   worker.submit_job(
       [address = underlay_address_, devices = programs_.get_map("merger_devices")] {
@@ -96,9 +99,12 @@ void ReplyMerger::check_demand(WorkerThread& worker, MonotonicTime current_time)
           spdlog::warn("replies reach the VMs unmerged: {}", pair.error().message);
           return;
         }
-        output_index_ = pair->peer_index;
+        // Otherwise the request could replace that of a VM whose device has taken the index.
+        if (!has_same_indexes(*pair, make_pair_options(underlay_address_))) {
+          return;
+        }
         attachments_.attach_program(programs_.get_program_descriptor("deliver_merged"),
-                                    output_index_, Hook::Ingress,
+                                    pair->peer_index, Hook::Ingress,
                                     [&settings = settings_, input_index = pair->index] {
                                       flow::store_shared(settings.merger_wait_start_ns, 0);
                                       flow::store_shared(settings.merger_index, input_index);

@@ -26,8 +26,6 @@ class ReplyMerger {
   ProgramSettings& settings_;
   Ipv4Address underlay_address_;
   Attachments& attachments_;
-  /// The end of the pair that has the program, or 0.
-  unsigned output_index_ = 0;
   MonotonicTime next_creation_time_;
 };
 

@@ -118,6 +118,11 @@ inline int send_reply(__sk_buff& buffer, const PacketState& state) {
 
 /// Handles a frame that leaves the pair. Its guest may have changed while it was queued (P1).
 inline int handle_merged_reply(__sk_buff& buffer, ProgramSettings& settings, PacketState& state) {
+  // Before Linux 6.6, the filter is restored on whichever device has the pair's interface index.
+  if (const uint32_t* output = find_element(merger_devices, 1);
+      output == nullptr || *output != buffer.ifindex) {
+    return kContinue;
+  }
   if (flow::load_shared(settings.merger_wait_start_ns) != 0) {
     flow::store_shared(settings.merger_wait_start_ns, 0);
   }

@@ -15,7 +15,7 @@ VmView::VmView(const AgentMaps& maps, std::uint32_t vm_index)
       maps_(maps),
       vm_index_(vm_index) {
   view_.limits = &maps.maps.vm_limits.get_elements<flow::VmLimits>()[vm_index];
-  view_.checks_idle_timeout = true;
+  view_.may_lack_agent = true;
   view_.listener = this;
 }
 

@@ -3,13 +3,16 @@
 import contextlib
 import os
 import signal
+import socket
 from pathlib import Path
 
 import pytest
 
+from api_session import ApiSession
 from attachments import FAST_PATH_MODES, UdpFlow
 from dev_cluster import KERNEL_VERSION, wait_until
 from host_rules import BRIDGE_RULES, FORWARDING_RULES, INTERFACE_RULES, assert_kernel_forwards, create_vm, run_region
+from known_bugs import assert_fixed, mark_known_bug
 from tcx_programs import attach_redirect_program
 
 __all__ = ["create_vm"]  # A fixture.
@@ -58,6 +61,12 @@ def open_kernel_flow(cluster, vm):
     flow = UdpFlow.open(cluster, vm.name)
     assert_kernel_forwards(cluster, flow)
     return flow
+
+
+def passes_new_flow(cluster, vm, flow, **options):
+    """Sends to the server of `flow` from another socket."""
+    flow.client = cluster.create_socket(vm.name, socket.SOCK_DGRAM)
+    return flow.passes_request(**options)
 
 
 @pytest.mark.parametrize("agent_state, bridge, rule_name", [
@@ -172,3 +181,18 @@ def test_agent_replaces_a_dead_guard_and_keeps_a_live_one(cluster, create_vm):
     create_vm()
 
     assert list_guards(cluster) == guard_ids
+
+
+@mark_known_bug("W35", "the control plane's policy reaches the fast path only through the agent")
+def test_destination_that_is_denied_while_the_agent_is_dead_gets_no_new_flow(cluster, create_vm):
+    vm = create_vm(gateway="lab")
+    flow = open_kernel_flow(cluster, vm)
+    api = ApiSession(cluster)
+
+    with stop_agent(cluster, "dead"):
+        api.send_request("PUT", "/v1/gateways/lab", {
+            **api.get("/v1/gateways/lab"), "denied_destinations": [{"protocol": "udp", "ports": flow.server_port}]})
+        has_passed = passes_new_flow(cluster, vm, flow, timeout=5)
+
+    wait_until(lambda: not passes_new_flow(cluster, vm, flow), description="the returning agent's refusal")
+    assert_fixed(not has_passed, "a new flow reached the denied destination")

@@ -301,3 +301,22 @@ def test_flush_of_a_bridges_entries_floods_no_request(cluster, create_vm):
     with pytest.raises(BlockingIOError):
         while True:
             assert b"private" not in capture.recv(100)
+
+
+def test_rule_stops_a_vm_whose_gateway_port_waits_for_stp(cluster, create_vm):
+    run_ip_commands(cluster, "host-0", "link set br0 type bridge forward_delay 3000 stp_state 1")
+    vm = create_vm("br0")
+    denied, allowed = UdpFlow.open(cluster, vm.name), UdpFlow.open(cluster, vm.name)
+    public_endpoint = allowed.public_endpoint
+
+    vm.run_on_host(BRIDGE_RULES["bridge-forward-request"][1], port=denied.server_port)
+
+    wait_until(lambda: not denied.passes_request())
+    wait_until(lambda: "waits for the bridge" in cluster.run_cli("diagnose", "vm", vm.name, check=False).stdout)
+    assert not denied.passes_request()
+    # Without STP, a port forwards once it has been set up again.
+    vm.run_on_host("""ip link set br0 type bridge stp_state 0
+        for command in down up; do ip link set br0 $command; done""")
+    wait_until(allowed.passes_both)
+    assert not denied.passes_request()
+    assert allowed.public_endpoint == public_endpoint
