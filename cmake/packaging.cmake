@@ -22,7 +22,8 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_BASE_PACKAGE_NAME blocknat)
 set(CPACK_DEBIAN_BASE_PACKAGE_DEPENDS "iproute2, nftables, passwd, procps")
 # Only controllers need etcd, and Debian's package starts an instance of its own.
-set(CPACK_DEBIAN_BASE_PACKAGE_SUGGESTS "etcd-server, bird2, python3, libvirt-clients, blocknat-vhost")
+set(CPACK_DEBIAN_BASE_PACKAGE_SUGGESTS
+    "etcd-server, bird2, python3, python3-openvswitch, ethtool, libvirt-clients, blocknat-vhost")
 set(CPACK_DEBIAN_BASE_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/deploy/debian/postinst
                                             ${PROJECT_SOURCE_DIR}/deploy/debian/prerm)
 set(CPACK_DEBIAN_BASE_PACKAGE_CONTROL_STRICT_PERMISSION ON)

@@ -54,12 +54,11 @@ def run_probe(client: socket.socket, server: socket.socket, pipe: Connection) ->
 
 
 class Probe:
-    def __init__(self, guest: Any) -> None:
-        flow = guest.open_udp_flow()
+    def __init__(self, flow: Any, stack: contextlib.ExitStack) -> None:
         self.pipe, child_pipe = multiprocessing.Pipe()
         process = multiprocessing.Process(target=run_probe, args=(flow.client, flow.server, child_pipe), daemon=True)
         process.start()
-        guest.region.stack.callback(process.kill)
+        stack.callback(process.kill)
 
     def take_max_gap_ms(self) -> float:
         self.pipe.send(None)
@@ -113,7 +112,8 @@ def get_other_host(guest: Any) -> str:
 def measure_gaps(packet_path: str, flow_counts: list[int], repeat_count: int) -> None:
     with open_region(packet_path) as region:
         guest = region.add_guest()
-        probe, *neighbor_probes = map(Probe, [guest, *(region.add_guest(host, hosts=[host]) for host in region.hosts)])
+        neighbors = [region.add_guest(host, hosts=[host]) for host in region.hosts]
+        probe, *neighbor_probes = (Probe(each.open_udp_flow(), region.stack) for each in [guest, *neighbors])
         for flow_count, is_announced in itertools.product(flow_counts, [True, False]):
             open_flows(guest, flow_count - count_flows(region, guest.host))
             samples: dict[str, list[float]] = {"gap_ms": [], "neighbor_gap_ms": [], "idle_gap_ms": []}

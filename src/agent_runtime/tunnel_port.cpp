@@ -35,11 +35,20 @@ bool has_tunnel_device(std::uint16_t port) {
   return is_found;
 }
 
+/// Open vSwitch creates its database at its first start, and OVS_DBDIR is its own variable.
+bool is_ovn_chassis() {
+  const auto exists = [](const std::string& path) { return access(path.c_str(), F_OK) == 0; };
+  const char* database_directory = std::getenv("OVS_DBDIR");
+  return (exists("/usr/bin/ovn-controller") || exists("/usr/local/bin/ovn-controller")) &&
+         exists(fmt::format("{}/conf.db", database_directory != nullptr ? database_directory
+                                                                        : "/etc/openvswitch"));
+}
+
 /// OVN creates its device later, and could not if the agent had the port. An agent that has the
 /// port already keeps it through a reload.
 bool is_reserved_for_ovn(Endpoint underlay) {
   constexpr std::uint16_t kGenevePort = 6081;
-  return underlay.port == kGenevePort && access("/usr/bin/ovn-controller", F_OK) == 0 &&
+  return underlay.port == kGenevePort && is_ovn_chassis() &&
          fastpath::Attachments::check_kernel_support() && DatagramSocket::open({.local = underlay});
 }
 

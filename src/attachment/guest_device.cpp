@@ -43,6 +43,10 @@ bool has_hidden_switch(const proto::Vm& vm, const Link& guest_link) {
   if (guest_link.kind != "veth") {
     return !is_guest_tap(vm, guest_link);
   }
+  if (std::ranges::count(guest_link.alternative_names, "blocknat-dedicated." + vm.guest_id()) !=
+      0) {
+    return false;
+  }
   const Result<Link> peer = query_veth_peer(guest_link);
   return !peer || peer->master_index != 0;
 }

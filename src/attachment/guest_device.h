@@ -13,8 +13,9 @@ const Link& find_guest_link(const proto::Vm& vm, unsigned interface_index, const
 /// Returns whether `guest_link` is a TAP that the guest's process holds.
 bool is_guest_tap(const proto::Vm& vm, const Link& guest_link);
 
-/// Returns whether `guest_link` may lead to a switch whose ports this host's links do not show. It
-/// may block.
+/// Returns whether `guest_link` may lead to a switch whose ports this host's links do not show. A
+/// veth with the alternative name `blocknat-dedicated.GUEST_ID` does not: whoever named it has made
+/// the switch pass its frames to that guest alone. It may block.
 bool has_hidden_switch(const proto::Vm& vm, const Link& guest_link);
 
 /// Says that no device has the label of the VM's `guest_id`.

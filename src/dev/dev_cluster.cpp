@@ -205,6 +205,8 @@ Status run_dev_cluster(const DevOptions& options, const std::function<void()>& o
         "BLOCKNAT_DEV_DIR to run another beside it ({})",
         directory.path.string(), lock.error().message);
   }
+  // The agents are in other namespaces than any Open vSwitch of this machine.
+  setenv("OVS_DBDIR", std::filesystem::absolute(directory.path).c_str(), 1);
   BLOCKNAT_ASSIGN_OR_RETURN(claim, launcher::AddressClaim::claim_private_range());
   BLOCKNAT_ASSIGN_OR_RETURN(region, make_dev_region(claim, options.size, options.manifest));
   for (launcher::NodeSpec& node : region.nodes) {

@@ -49,6 +49,11 @@ class Api:
         result = run_process([*self.cli, "-o", "json", "get", "vms", *options])
         return json.loads(result.stdout)["vms"], bool(result.stderr)
 
+    def list_resources(self, kind: str) -> list[Resource]:
+        """`kind` is plural, as in `blocknat get`."""
+        resources: list[Resource] = json.loads(run_command([*self.cli, "-o", "json", "get", kind]))[kind]
+        return resources
+
     def find_vm(self, name: str) -> Resource | None:
         try:
             vm: Resource = json.loads(run_command([*self.cli, "-o", "json", "get", "vms", "--", name]))

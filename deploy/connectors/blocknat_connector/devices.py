@@ -5,6 +5,7 @@ import ipaddress
 import json
 import select
 import socket
+from typing import Any
 
 from blocknat_connector.commands import run_command
 
@@ -27,6 +28,7 @@ class Devices:
 
     def __init__(self) -> None:
         links = json.loads(run_command(["ip", "-json", "link", "show"], timeout=10))
+        self.links: dict[str, dict[str, Any]] = {link["ifname"]: link for link in links}
         self.indexes: dict[str, int] = {link["ifname"]: link["ifindex"] for link in links}
         self.alternative_names: dict[str, str] = {name: link["ifname"] for link in links
                                                   for name in link.get("altnames", [])}

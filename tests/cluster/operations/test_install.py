@@ -42,6 +42,10 @@ def wait_for_new_leases(cluster, previous_lease_ids):
 def verify_installation(directory, runtime_prefix):
     unit = (directory / "lib/systemd/system/blocknat-agent.service").read_text()
     assert f"ExecStart={runtime_prefix}/bin/blocknat-agent " in unit
+    for command in "central", "chassis":
+        unit = (directory / f"lib/systemd/system/blocknat-ovn-{command}.service").read_text()
+        assert f"ExecStart={runtime_prefix}/bin/blocknat-ovn {command}" in unit
+        subprocess.run([directory / "bin/blocknat-ovn", command, "--help"], check=True)
     subprocess.run(["bash", "-n", directory / "share/bash-completion/completions/blocknat"], check=True)
     subprocess.run(["bin/blocknat", "sim", "run", "share/blocknat/scenarios/smoke.yaml"], cwd=directory, check=True)
 

@@ -1,0 +1,1 @@
+"""The connector for OVN, and so for OpenStack. See docs/ovn.md."""

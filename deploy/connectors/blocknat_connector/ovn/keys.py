@@ -1,0 +1,12 @@
+"""The names and values by which the connector's processes find each other's rows."""
+
+# In the external_ids of every northbound row that the connector owns: the UUID of its logical router.
+ROUTER_KEY = "blocknat:router"
+# In those of a transit switch. This is the operator's setting.
+GATEWAY_KEY = "blocknat:gateway"
+# In those of a NAT port, which ovn-northd copies to its binding.
+GUEST_ID_KEY = "blocknat:guest-id"
+ADDRESS_KEY = "blocknat:address"
+IFACE_ID_KEY = "blocknat:iface-id"
+# Of the router on each transit switch. The agents take it for the guest's, so it must survive a migration.
+ROUTER_MAC_ADDRESS = "02:63:00:00:00:01"

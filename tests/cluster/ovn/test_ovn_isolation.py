@@ -1,0 +1,163 @@
+"""No reply reaches another guest (P1), and flows survive, whatever happens to the connector or the databases."""
+
+import pytest
+
+from dev_cluster import wait_until
+from ovn_flows import captures_reply, create_flow, open_flow, wait_for_ping
+from ovn_region import CONNECTOR, PUBLIC_ADDRESSES, Guest, Router
+
+CONNECTORS = ("central", "chassis-host-0", "chassis-host-1")
+
+
+def test_tenants_with_the_same_addresses_get_their_own_replies(region):
+    mac_address = region.allocate_mac_address()
+    guests = {gateway: Guest(Router(region, gateway), "10.0.0.5", mac_address=mac_address)
+              for gateway in PUBLIC_ADDRESSES}
+    flow = open_flow(guests["shop"], "shop")
+    open_flow(guests["lab"], "lab")
+    twin = guests["lab"].create_socket()
+    twin.bind(flow.client.getsockname())
+    twin.sendto(b"request", flow.server.getsockname())
+
+    assert wait_until(lambda: flow.server.recvfrom(100))[1][0] == PUBLIC_ADDRESSES["lab"]
+    assert not captures_reply(guests["lab"], flow)
+    assert captures_reply(guests["shop"], flow)
+
+
+@pytest.mark.parametrize("fault, names", [("dead", CONNECTORS), ("paused", ("central",)), ("dead", ())],
+                         ids=["dead", "stale", "running"])
+def test_successor_with_the_same_name_and_addresses_gets_no_reply(region, fault, names):
+    router = Router(region, "shop")
+    guest = Guest(router, "10.0.0.5", name=f"web-{router.id}")
+    flow = open_flow(guest)
+
+    with region.interrupt_processes(fault, *names):
+        assert captures_reply(guest, flow)
+        guest.delete()
+        successor = Guest(router, guest.address, mac_address=guest.mac_address, name=guest.name)
+        wait_for_ping(successor, "10.0.0.1")
+        assert not captures_reply(successor, flow)
+        if names:  # Neither through its predecessor's VM nor through OVN's SNAT.
+            assert not create_flow(successor).passes_request()
+
+    open_flow(successor)
+    assert not captures_reply(successor, flow)
+
+
+def test_port_that_takes_a_live_ports_address_gets_no_reply(region):
+    router = Router(region, "shop")
+    guest = Guest(router, "10.0.0.5")
+    flow = open_flow(guest)
+
+    with region.interrupt_processes("paused", *CONNECTORS):
+        region.run_nbctl(f"lsp-set-addresses {guest.name} '{guest.mac_address} 10.0.0.9'")
+        successor = Guest(router, "10.0.0.5")
+        wait_for_ping(successor, "10.0.0.1")
+        assert not captures_reply(successor, flow)
+        assert not create_flow(successor).passes_request()
+
+    open_flow(successor)
+    assert not captures_reply(successor, flow)
+
+
+def test_new_interface_of_a_port_ends_its_flows(region):
+    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    flow = open_flow(guest)
+
+    with region.interrupt_processes("dead", "chassis-host-0"):
+        guest.unplug_interface("host-0")
+        guest.plug_interface("host-0")
+        guest.select_host("host-0")
+        created_count = region.read_log("chassis-host-0").count(guest.name)
+
+    wait_until(lambda: region.read_log("chassis-host-0").count(guest.name) > created_count)
+    open_flow(guest)
+    assert not captures_reply(guest, flow)
+
+
+def test_flows_survive_restarts_and_changes_during_an_outage_are_applied(region):
+    router = Router(region, "shop")
+    guest, deleted = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    flow = open_flow(guest)
+    open_flow(deleted)
+    uid = region.list_vms()[guest.vm_name]["uid"]
+
+    with region.interrupt_processes("dead", *CONNECTORS):
+        assert captures_reply(guest, flow)
+    with region.interrupt_processes("paused", *CONNECTORS):
+        with region.interrupt_processes("dead", "nb", "sb"):
+            assert captures_reply(guest, flow)
+        region.wait_for_database("nb")
+    open_flow(Guest(router, "10.0.0.7"))
+    # The central process misses a deletion while it is disconnected.
+    with region.interrupt_processes("paused", "central"):
+        with region.interrupt_processes("dead", "nb"):
+            pass
+        region.wait_for_database("nb")
+        deleted.delete()
+
+    wait_until(lambda: deleted.vm_name not in region.list_vms(), 60)
+    assert captures_reply(guest, flow)
+    assert region.list_vms()[guest.vm_name]["uid"] == uid
+
+
+def test_standby_takes_over_and_keeps_the_operators_suspension(region):
+    router = Router(region, "shop")
+    guest = Guest(router, "10.0.0.5")
+    open_flow(guest)
+    region.cluster.run_cli("vm", "suspend", guest.vm_name, "--wait")
+    region.start_process("standby", None, CONNECTOR, "central")
+
+    with region.interrupt_processes("dead", "central"):
+        open_flow(Guest(router, "10.0.0.6"))
+        region.kill_process("standby")
+
+    assert region.list_vms()[guest.vm_name]["status"]["suspended"]
+    assert not create_flow(guest).passes_request()
+
+
+def test_kernel_forwards_for_a_dead_agent(region):
+    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    flow = open_flow(guest)
+    wait_until(lambda: all(flow.passes_both() for _ in range(20)))
+
+    region.cluster.run_cli("dev", "kill", "host-0")
+    try:
+        wait_until(flow.passes_both)
+    finally:
+        region.cluster.run_cli("dev", "start", "host-0")
+
+
+def get_move_phases(guest):
+    return [move["phase"] for move in guest.region.list_vms()[guest.vm_name]["status"].get("moves", [])]
+
+
+def test_silent_guest_keeps_its_flows_through_live_migrations(region):
+    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    flow = open_flow(guest)
+
+    guest.prepare_migration("host-1")
+    wait_until(lambda: get_move_phases(guest) == ["announced"])
+    assert captures_reply(guest, flow)
+    guest.unplug_interface("host-1")
+    guest.bind_port("host-0")
+    wait_until(lambda: not get_move_phases(guest))
+
+    guest.prepare_migration("host-1")
+    wait_until(lambda: get_move_phases(guest) == ["announced"])
+    guest.select_host("host-1")
+    # Neutron changes the port's binding only afterwards.
+    wait_until(lambda: guest.send_rarp() or get_move_phases(guest) == ["switched"])
+    wait_until(flow.passes_reply)
+    guest.unplug_interface("host-0")
+    guest.bind_port("host-1")
+    wait_until(lambda: region.list_vms()[guest.vm_name]["host"] == "host-1" and not get_move_phases(guest))
+    wait_until(flow.passes_reply)
+
+    # An orchestrator without multi-chassis bindings gives no notice.
+    guest.plug_interface("host-0")
+    guest.select_host("host-0")
+    guest.bind_port("host-0")
+    wait_until(lambda: region.list_vms()[guest.vm_name]["host"] == "host-0" and not get_move_phases(guest))
+    guest.unplug_interface("host-1")
+    wait_until(flow.passes_reply)
