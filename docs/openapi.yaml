@@ -347,6 +347,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/BorderNames'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/zones/{zone}/confirm-down:
+    parameters: [{name: zone, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: confirmZoneDown
+      summary: State that a zone's machines are powered off until the response, and reclaim its hosts' blocks
+      description: >-
+        Fails with 409 if one of its nodes is still heard, or if the fences are not complete after 10 s. Needs `confirm`
+        while VMs are declared there.
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/ZoneConfirmation'}}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/addresses/{address}/drain:
     parameters: [{name: address, in: path, required: true, schema: {type: string}}]
     post:
@@ -1090,6 +1106,22 @@ components:
       required: [borders]
       properties:
         borders: {type: array, items: {$ref: '#/components/schemas/Name'}}
+    ZoneConfirmation:
+      type: object
+      required: [zone, borders, hosts, blocks, vms, affected_flows]
+      properties:
+        zone: {type: string}
+        borders: {type: integer}
+        hosts: {type: integer}
+        blocks: {type: integer, description: The leased and fencing blocks of those hosts.}
+        vms: {type: integer, description: The VMs that are still declared on them.}
+        affected_flows: {type: integer, description: Those VMs' live flows at their last report.}
+    NodeCounts:
+      type: object
+      required: [total, connected]
+      properties:
+        total: {type: integer}
+        connected: {type: integer}
     BorderStatus:
       type: object
       required: [state, in_sync, drain_requested, lag, last_report_age, applied_sequence, durable_sequence, lease_digest]
@@ -1342,6 +1374,7 @@ components:
                 required: [name, connected, committed_sequence, durable_sequence]
                 properties:
                   name: {type: string}
+                  zone: {type: [string, 'null']}
                   connected: {type: boolean}
                   version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
                   committed_sequence: {type: integer}
@@ -1360,6 +1393,17 @@ components:
             connected: {type: integer}
             in_sync: {type: integer}
             disconnected_names: {type: array, items: {type: string}, description: The first ten.}
+        zones:
+          type: array
+          items:
+            type: object
+            required: [name, down, controllers, borders, hosts]
+            properties:
+              name: {type: string}
+              down: {type: boolean, description: None of its nodes is connected.}
+              controllers: {$ref: '#/components/schemas/NodeCounts'}
+              borders: {$ref: '#/components/schemas/NodeCounts'}
+              hosts: {$ref: '#/components/schemas/NodeCounts'}
         gateways: {type: integer}
         vms: {type: integer}
         blocks: {$ref: '#/components/schemas/BlockCounts'}

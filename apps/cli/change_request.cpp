@@ -65,27 +65,34 @@ std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command) {
   return change;
 }
 
-Status submit_change(api::ApiClient& client, ChangeRequest request, const ChangeOptions& change,
-                     const GlobalOptions& options) {
-  BLOCKNAT_ASSIGN_OR_RETURN(timeout, parse_duration(change.timeout));
+Result<api::ApiResponse> send_confirmed_request(api::ApiClient& client, ChangeRequest request,
+                                                const ChangeOptions& change, Duration wait) {
   request.parameters["dry_run"] = change.dry_run ? "true" : "";
-  request.parameters["wait"] = change.wait ? change.timeout : "";
   const auto send_request = [&](bool is_confirmed) {
     request.parameters["confirm"] = is_confirmed ? "true" : "";
     return client.send_request(request.method, api::make_target(request.path, request.parameters),
-                               request.body, timeout);
+                               request.body, wait);
   };
   auto response = send_request(change.confirmed);
-  if (response && format_field(response->body, "/error/code") == "confirmation_required") {
-    const std::string impact = format_field(response->body, "/error/impact");
-    if (!prompt_for_confirmation(impact)) {
-      return make_error(
-          "{}; nothing was changed. Review it with --dry-run and confirm it with --yes", impact);
-    }
-    response = send_request(true);
+  if (!response || format_field(response->body, "/error/code") != "confirmation_required") {
+    return response;
   }
-  if (response && request.locate_error && format_field(response->body, "/error/resource") != "-") {
-    return make_error("{}: {}", request.locate_error(response->body.at("error")),
+  const std::string impact = format_field(response->body, "/error/impact");
+  if (!prompt_for_confirmation(impact)) {
+    return make_error("{}; nothing was changed. Review it with --dry-run and confirm it with --yes",
+                      impact);
+  }
+  return send_request(true);
+}
+
+Status submit_change(api::ApiClient& client, ChangeRequest request, const ChangeOptions& change,
+                     const GlobalOptions& options) {
+  BLOCKNAT_ASSIGN_OR_RETURN(timeout, parse_duration(change.timeout));
+  request.parameters["wait"] = change.wait ? change.timeout : "";
+  const auto locate_error = request.locate_error;
+  auto response = send_confirmed_request(client, std::move(request), change, timeout);
+  if (response && locate_error && format_field(response->body, "/error/resource") != "-") {
+    return make_error("{}: {}", locate_error(response->body.at("error")),
                       format_field(response->body, "/error/message"));
   }
   BLOCKNAT_ASSIGN_OR_RETURN(result, api::take_body(std::move(response)));

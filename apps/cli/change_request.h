@@ -27,8 +27,12 @@ struct ChangeRequest {
 
 std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command);
 
-/// Sends `request` and prints the changes. If the server requires confirmation, prompts on a
-/// terminal and fails otherwise.
+/// If the server requires confirmation, prompts on a terminal and fails otherwise. The server may
+/// take `wait` longer than usual.
+Result<api::ApiResponse> send_confirmed_request(api::ApiClient& client, ChangeRequest request,
+                                                const ChangeOptions& change, Duration wait);
+
+/// Sends `request` with send_confirmed_request, and prints the changes.
 Status submit_change(api::ApiClient& client, ChangeRequest request, const ChangeOptions& change,
                      const GlobalOptions& options);
 

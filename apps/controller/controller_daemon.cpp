@@ -72,6 +72,7 @@ Status ControllerDaemon::start_core(EventLoop& loop, const std::string& name,
   store_ = std::move(service);
   ControllerOptions core_options{.name = name,
                                  .seed = generate_nonce(),
+                                 .zone = options.zone,
                                  .has_fence_command = !options.fence_command.empty(),
                                  .task_runner = &task_runner_};
   for (const auto& [member_name, address] : options.store.controllers) {

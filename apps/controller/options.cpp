@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "state/resources/validation.h"
+
 namespace blocknat::controller {
 
 void add_controller_options(CLI::App& app, ControllerDaemonOptions& options) {
@@ -22,6 +24,11 @@ void add_controller_options(CLI::App& app, ControllerDaemonOptions& options) {
                                        "Validity of the certificates that are issued")
       ->type_name("DURATION")
       ->default_str("365d");
+  app.add_option("--zone", options.zone, "This machine's zone, as its borders and hosts name it")
+      ->type_name("NAME")
+      ->check([](const std::string& zone) {
+        return is_valid_name(zone) ? "" : "expected 1 to 63 letters, digits, '.', '_' or '-'";
+      });
   app.add_option("--fence-command", options.fence_command,
                  "Powers off the borders named by its arguments; exit status 0 if all are off")
       ->type_name("PROGRAM");

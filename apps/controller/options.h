@@ -12,6 +12,8 @@ namespace blocknat::controller {
 struct ControllerDaemonOptions {
   DaemonOptions daemon;
   store::StoreOptions store;
+  /// Empty: none.
+  std::string zone;
   /// Empty if only the operator confirms that borders are down.
   std::string fence_command;
   /// Empty if this controller issues no certificates.

@@ -208,6 +208,13 @@ groups:
         annotations:
           summary: A host that has VMs reaches no border.
 
+      - alert: BlocknatZoneDown
+        expr: max(blocknat_cluster_condition{condition="ZoneDown"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No controller, border or host of a zone is connected.
+
       - alert: BlocknatRouterSessionDown
         expr: max(blocknat_cluster_condition{condition="RouterSessionDown"}) == 1
         for: 1m

@@ -27,8 +27,3 @@ The cost: a permit from peers needs 7 of 16 borders instead of 6.
 witness when there are three zones.
 
 **Egress** stays in the zone only while half of its borders are healthy. With "any", the last border of a zone would get all of that zone's traffic.
-
-## Not done
-
-A VM that is declared on another host does not yet have just its own leases fenced, so an evacuation still needs the deletion of the dead hosts.
-Controllers have no `zone`, there is no `blocknat zone confirm-down`, and scenarios have no zones. Nothing was measured at the region's size.

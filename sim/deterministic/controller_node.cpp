@@ -107,6 +107,9 @@ void ControllerNode::log_event(const std::string& message) {
     get_world().count_event(message.ends_with("witnesses") ? "rounds without the witnesses"
                                                            : "rounds without a border");
   }
+  if (message.starts_with("an earlier fence")) {
+    get_world().count_event("overlapping fences");
+  }
   get_world().trace("{}: {}", get_name(), message);
 }
 

@@ -44,12 +44,15 @@ void Internet::receive_packet(std::span<const std::uint8_t> bytes) {
 }
 
 void Internet::check_block_idle(Endpoint first_endpoint, std::uint32_t port_count,
-                                Duration probation) {
+                                Duration probation, bool checks_tcp) {
   const Endpoint last_endpoint{first_endpoint.address,
                                static_cast<std::uint16_t>(first_endpoint.port + port_count - 1)};
   for (auto binding = bindings_.lower_bound({first_endpoint, IpProtocol{}});
        binding != bindings_.end() && binding->first.first <= last_endpoint; ++binding) {
     const TaggedPacket& request = binding->second;
+    if (request.protocol == IpProtocol::Tcp && !checks_tcp) {
+      continue;
+    }
     if (request.protocol == IpProtocol::Icmp && probation != 0s) {
       probation_endpoints_.insert(request.source);
     }

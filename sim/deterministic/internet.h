@@ -15,7 +15,8 @@ class Internet final : public Node {
   void receive_packet(std::span<const std::uint8_t> bytes);
   void route_packet(const TaggedPacket& packet);
   /// Checks that no tuple of a block that was just granted is still live or held.
-  void check_block_idle(Endpoint first_endpoint, std::uint32_t port_count, Duration probation);
+  void check_block_idle(Endpoint first_endpoint, std::uint32_t port_count, Duration probation,
+                        bool checks_tcp);
   /// The UDP and ICMP packets that are sent from now on have the idle `timeout`.
   void set_datagram_timeout(Duration timeout);
 

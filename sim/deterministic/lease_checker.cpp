@@ -178,6 +178,9 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
   if (std::ranges::any_of(entry.entry.records(), &proto::LogRecord::has_revoke_all)) {
     world_.streams.forget_lost_streams();
   }
+  for (const proto::Vm& vm : state.get_resources().get_vms()) {
+    vm_interfaces_.try_emplace(VmId(vm.attachment_id()), vm.interface());
+  }
   for (const BlockChange& change : changes.blocks) {
     world_.trace("revision {}: lease {} of host {} on {}:{} is {}", to_string(entry.revision),
                  change.lease_id.get_value(), change.host_id.get_value(),
@@ -234,6 +237,13 @@ void LeaseChecker::check_probations(const ClusterState& state) {
   }
 }
 
+bool LeaseChecker::have_same_guests(const LeaseOwners& owners,
+                                    const LeaseOwners& previous_owners) const {
+  return std::ranges::equal(owners, previous_owners, [&](VmId vm_id, VmId previous_id) {
+    return !vm_id.is_valid() || vm_interfaces_.at(vm_id) == vm_interfaces_.at(previous_id);
+  });
+}
+
 void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases,
                                 bool is_transfer) {
   if (!lease_holders_.emplace(change.lease_id, change.host_id).second) {
@@ -247,12 +257,19 @@ void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& lease
     world_.count_event("transferred blocks");
     return;
   }
-  // A VM may get its own block back at once.
+  // A VM may get its own block back at once, and on another host for TCP.
   if (change.owners.empty() || change.owners != previous_grant.owners) {
-    world_.internet.check_block_idle(change.key.get_endpoint(), change.block_size,
-                                     leases.needs_probation(change.key, change.block_size)
-                                         ? leases.get_probation_duration(change.key.address)
-                                         : 0s);
+    const HostBlock* block = leases.find_host_block(change.host_id, change.lease_id);
+    const bool is_takeover = block != nullptr && block->is_reissued;
+    if (is_takeover) {
+      world_.count_event("blocks taken over on another host");
+    }
+    world_.internet.check_block_idle(
+        change.key.get_endpoint(), change.block_size,
+        leases.needs_probation(change.key, change.block_size)
+            ? leases.get_probation_duration(change.key.address)
+            : 0s,
+        /*checks_tcp=*/!is_takeover || !have_same_guests(change.owners, previous_grant.owners));
   }
   if (previous_grant.host_id.is_valid() && previous_grant.host_id != change.host_id) {
     world_.count_event("blocks granted to another host");

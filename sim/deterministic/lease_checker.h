@@ -56,6 +56,8 @@ class LeaseChecker final : public controller::StateObserver {
   /// Every controller has the same probations at one revision.
   void check_probations(const ClusterState& state);
   void record_grant(const BlockChange& change, const LeaseMap& leases, bool is_transfer);
+  /// Returns whether each of `owners` has the interface, and so the guest, of its predecessor.
+  bool have_same_guests(const LeaseOwners& owners, const LeaseOwners& previous_owners) const;
   /// The source of a transferred lease has stopped translating on it (S13).
   void check_seal(const HostNode& host, const nat::LeaseConfig& lease);
 
@@ -72,6 +74,7 @@ class LeaseChecker final : public controller::StateObserver {
   /// Revealed revisions that an override may lose, or may recover from the borders.
   std::map<HistoryPosition, Revision> losable_revisions_;
   std::map<LeaseId, HostId> lease_holders_;
+  std::map<VmId, std::string> vm_interfaces_;
   std::map<BlockKey, BlockChange> last_grants_;
   /// By host name, in log order.
   std::map<std::string, std::vector<BlockChange>> host_grants_;

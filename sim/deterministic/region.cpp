@@ -47,6 +47,25 @@ void Region::replace_vm() {
   record_change();
 }
 
+void Region::replace_vm(int vm_index, HostNode& host) {
+  place_vm(*manifest_.mutable_vms(vm_index), host);
+  record_change();
+}
+
+void Region::evacuate_vm(int vm_index, HostNode& host) {
+  proto::Vm& vm = *manifest_.mutable_vms(vm_index);
+  world_.trace("{} is evacuated to {}", vm.name(), host.get_name());
+  vm.set_host(host.get_name());
+  world_.workload.restart_guest(vm.interface(), host);
+  record_change();
+}
+
+void Region::declare_zone(const HostNode& host, const std::string& zone) {
+  std::ranges::find(*manifest_.mutable_hosts(), host.get_name(), &proto::Host::name)
+      ->set_zone(zone);
+  record_change();
+}
+
 void Region::fill_last_pool() {
   manifest_.mutable_gateways()->rbegin()->set_min_ports_per_vm(
       kLeasedPortsPerAddress / kVmsPerGateway / kLargeBlockSize * kLargeBlockSize);
@@ -187,12 +206,16 @@ void Region::submit_manifest() {
 }
 
 void Region::place_vm(proto::Vm& vm) {
-  vm.set_host(world_.draw_element(world_.hosts).get_name());
+  place_vm(vm, world_.draw_element(world_.hosts));
+}
+
+void Region::place_vm(proto::Vm& vm, HostNode& host) {
+  vm.set_host(host.get_name());
   vm.set_interface(fmt::format("vnet{}", interface_count_++));
   if (!late_ids_.empty()) {
     vm.set_guest_id(vm.interface());
   }
-  world_.workload.add_guest(vm.interface(), find_node(world_.hosts, vm.host()));
+  world_.workload.add_guest(vm.interface(), host);
   world_.trace("{} is {} on {}", vm.name(), vm.interface(), vm.host());
 }
 

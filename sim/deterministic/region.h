@@ -9,6 +9,7 @@
 namespace blocknat::deterministic {
 
 class ControllerNode;
+class HostNode;
 
 /// The orchestrator: keeps the manifest, and submits it until a controller confirms it.
 class Region {
@@ -19,6 +20,10 @@ class Region {
   void declare_resources();
   /// Gives a random VM a new interface on a random host.
   void replace_vm();
+  void replace_vm(int vm_index, HostNode& host);
+  /// Declares the VM on `host`, and starts its guest there without stopping it on its former host.
+  void evacuate_vm(int vm_index, HostNode& host);
+  void declare_zone(const HostNode& host, const std::string& zone);
   /// Sets a floor with which the VMs of the last gateway lease nearly all of its blocks.
   void fill_last_pool();
   /// Applies replace_vm to every VM.
@@ -49,6 +54,7 @@ class Region {
   void submit_manifest();
   void submit_cancellations(ControllerNode& controller);
   void place_vm(proto::Vm& vm);
+  void place_vm(proto::Vm& vm, HostNode& host);
   void draw_floor(proto::Gateway& gateway);
 
   World& world_;

@@ -1,5 +1,6 @@
 #include "sim/deterministic/simulation.h"
 
+#include "sim/deterministic/evacuations.h"
 #include "sim/deterministic/fault_injector.h"
 #include "sim/deterministic/outages.h"
 #include "sim/deterministic/restores.h"
@@ -241,6 +242,10 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
     require_recovery(world);
   } else if (world.result.violation.empty() && world.random.draw_bool(0.3)) {
     restore_backup(world);
+    require_recovery(world);
+  }
+  if (world.result.violation.empty() && world.has_zones && !world.has_migrations) {
+    evacuate_zone(world);
     require_recovery(world);
   }
   world.result.event_counts["store epochs"] = world.raft_groups.size();

@@ -58,9 +58,10 @@ Status Workload::check_connectivity(Duration start_time) const {
   return check_replies(start_time);
 }
 
-void Workload::open_lasting_connections(const proto::Vm& vm, std::size_t count) {
+void Workload::open_lasting_connections(const proto::Vm& vm, std::size_t count,
+                                        IpProtocol protocol) {
   for (std::size_t index = 0; index < count; ++index) {
-    open_flow(vm, IpProtocol::Tcp, kUnlimitedLifetime);
+    open_flow(vm, protocol, kUnlimitedLifetime);
   }
 }
 
@@ -80,6 +81,21 @@ HostNode& Workload::move_guest(const std::string& interface, HostNode& host) {
   HostNode& previous_host = get_guest_host(interface);
   guests_.at(interface).hosts.push_back(&host);
   return previous_host;
+}
+
+void Workload::restart_guest(const std::string& interface, HostNode& host) {
+  for (Flow* flow : vm_flows_[interface]) {
+    flow->is_exempt = true;
+  }
+  guests_.at(interface).hosts.push_back(&host);
+}
+
+void Workload::stop_former_guests() {
+  for (Flow& flow : flows_) {
+    if (flow.host != &get_guest_host(flow.interface)) {
+      flow.state = State::Ended;
+    }
+  }
 }
 
 Status Workload::check_replies(Duration start_time) const {

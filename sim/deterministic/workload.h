@@ -28,8 +28,9 @@ class Workload {
 
   /// Succeeds if every open connection had a reply since `start_time`.
   Status check_replies(Duration start_time) const;
-  /// Opens TCP connections that stay open.
-  void open_lasting_connections(const proto::Vm& vm, std::size_t count);
+  /// Opens connections that stay open.
+  void open_lasting_connections(const proto::Vm& vm, std::size_t count,
+                                IpProtocol protocol = IpProtocol::Tcp);
 
   void add_guest(const std::string& interface, HostNode& host) {
     guests_[interface] = {.address = ++last_guest_address_, .hosts = {&host}};
@@ -38,6 +39,10 @@ class Workload {
   void replace_guest(const std::string& interface);
   /// Returns the previous host.
   HostNode& move_guest(const std::string& interface, HostNode& host);
+  /// Starts the guest again on `host`. Its former instance keeps sending, exempt from P4.
+  void restart_guest(const std::string& interface, HostNode& host);
+  /// Ends the flows of such former instances.
+  void stop_former_guests();
   HostNode& get_guest_host(const std::string& interface) const {
     return *guests_.at(interface).hosts.back();
   }

@@ -114,9 +114,10 @@ void ControllerCore::update_leadership() {
       step_down("another controller hears more borders");
     }
   } else if (election_.should_take_over(store_status_, current_time_)) {
-    leader_ = std::make_unique<Leader>(
-        Leader::Dependencies{options_, ClusterView{log_, peers_, borders_, hosts_}, loader_,
-                             history_, override_, log_, store_, output_, random_});
+    leader_ = std::make_unique<Leader>(Leader::Dependencies{
+        options_, ClusterView{log_, peers_, borders_, hosts_}, loader_, history_, override_, log_,
+        store_, output_, random_,
+        [this](HostId host_id) { return get_host_status(host_id).has_current_config; }});
     for (HostRequestQueue& queue = forwarder_.get_queue(); !queue.is_empty();) {
       leader_->add_host_request(queue.take_request(), current_time_);
     }
@@ -178,9 +179,8 @@ void ControllerCore::update_borders() {
                                                  peers_, current_time_)};
   std::vector<HostId> silent_host_ids;
   if (is_leader()) {
-    silent_host_ids = leader_->find_revoker()->get_silence_monitor().take_hosts_to_echo(
-        [this](HostId host_id) { return get_host_status(host_id).has_current_config; },
-        current_time_);
+    silent_host_ids =
+        leader_->find_revoker()->get_silence_monitor().take_hosts_to_echo(current_time_);
   }
   border_publisher_.publish_updates(is_leader(), announcement, silent_host_ids, current_time_);
 }

@@ -87,6 +87,8 @@ class ControllerCore : public ControlPlane {
                     AbandonmentCheck is_abandoned) override;
   void confirm_borders_down(std::vector<std::string> borders, CommandCallback callback,
                             AbandonmentCheck is_abandoned) override;
+  void confirm_zone_down(std::string zone, CommandCallback callback,
+                         AbandonmentCheck is_abandoned) override;
   void await_current_state(ReadCallback callback) override;
   bool prepare_override(bool is_current, ClusterState* backup) override;
   void cancel_override() override { override_.cancel_override(); }

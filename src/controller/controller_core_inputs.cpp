@@ -330,6 +330,13 @@ void ControllerCore::confirm_borders_down(std::vector<std::string> borders,
   submit_command(std::move(command), std::move(callback), std::move(is_abandoned));
 }
 
+void ControllerCore::confirm_zone_down(std::string zone, CommandCallback callback,
+                                       AbandonmentCheck is_abandoned) {
+  proto::Command command;
+  command.mutable_confirm_down()->set_zone(std::move(zone));
+  submit_command(std::move(command), std::move(callback), std::move(is_abandoned));
+}
+
 void ControllerCore::submit_command(proto::Command command, CommandCallback callback,
                                     AbandonmentCheck is_abandoned) {
   command.set_command_id(random_());

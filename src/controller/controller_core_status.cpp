@@ -41,7 +41,8 @@ ClusterStatus ControllerCore::get_cluster_status() const {
                                 .committed_revision = log_.get_committed_revision(),
                                 .durable_revision = to_revision(store_status_.local_head),
                                 .revealed_revision = log_.get_revealed_revision(),
-                                .release = get_version()});
+                                .release = get_version(),
+                                .zone = options_.zone});
   for (const Peer& peer : peers_.get_peers()) {
     status.controllers.push_back(
         {.name = peer.name,
@@ -49,7 +50,8 @@ ClusterStatus ControllerCore::get_cluster_status() const {
          .committed_revision = from_proto(peer.status.committed_revision()),
          .durable_revision = from_proto(peer.status.durable_revision()),
          .revealed_revision = from_proto(peer.status.revealed_revision()),
-         .release = peer.status.boot_id() != 0 ? get_release(peer.status.node_version()) : ""});
+         .release = peer.status.boot_id() != 0 ? get_release(peer.status.node_version()) : "",
+         .zone = peer.status.zone()});
   }
   std::ranges::sort(status.controllers, {}, &ControllerStatus::name);
   return status;
@@ -136,6 +138,7 @@ PoolStatus ControllerCore::get_pool_status(GatewayId gateway_id) {
 proto::PeerStatus ControllerCore::make_peer_status() const {
   proto::PeerStatus status;
   status.set_boot_id(boot_id_);
+  status.set_zone(options_.zone);
   *status.mutable_node_version() = make_node_version();
   *status.mutable_committed_revision() = to_proto(log_.get_committed_revision());
   *status.mutable_durable_revision() = to_proto(to_revision(store_status_.local_head));

@@ -4,6 +4,7 @@
 #include "config/yaml_reader.h"
 #include "dev/dev_network.h"
 #include "state/resources/underlay.h"
+#include "state/resources/zones.h"
 
 namespace blocknat::dev {
 namespace {
@@ -71,8 +72,13 @@ Result<DevRegion> make_dev_region(const launcher::AddressClaim& claim, launcher:
   DevRegion region{nodes, manifest.value_or(default_manifest)};
   int border_index = 0;
   int host_index = 0;
+  const auto zones = count_nodes_by_zone(region.manifest.borders());
+  std::size_t controller_index = 0;
   for (NodeSpec& node : region.nodes) {
-    if (node.kind == NodeKind::Border) {
+    if (node.kind == NodeKind::Controller && !zones.empty()) {
+      const auto zone = std::next(zones.begin(), controller_index++ % zones.size());
+      node.extra_arguments = {"--zone", std::string(zone->first)};
+    } else if (node.kind == NodeKind::Border) {
       BLOCKNAT_RETURN_IF_ERROR(
           match_declaration(node, *region.manifest.mutable_borders(), border_index++));
       node.extra_arguments = {"--tun", kBorderTunName};

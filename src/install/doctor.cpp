@@ -366,6 +366,42 @@ Result<std::string> check_readiness(api::ApiClient& client, const boost::json::v
   return summary;
 }
 
+/// Tells whether the region would survive the loss of each zone, if it has any.
+void check_zones(const boost::json::value& status, SubjectChecker& checker) {
+  const boost::json::value* zones = status.as_object().if_contains("zones");
+  if (zones == nullptr || zones->as_array().empty()) {
+    return;
+  }
+  std::vector<std::string> problems;
+  for (const boost::json::value& risk : status.at("risks").as_array()) {
+    if (risk.at("name") == "ZoneNotRedundant") {
+      problems.emplace_back(risk.at("message").as_string());
+    }
+  }
+  for (const boost::json::value& member : status.at_pointer("/controllers/members").as_array()) {
+    if (member.at("connected").as_bool() && member.at("zone").is_null()) {
+      problems.push_back(fmt::format("{} has no zone; set `zone` in its controller.conf",
+                                     member.at("name").as_string().c_str()));
+    }
+  }
+  for (const std::string kind : {"borders", "hosts"}) {
+    const std::string pointer = "/" + kind + "/total";
+    auto remaining_count = status.at_pointer(pointer).to_number<std::size_t>();
+    for (const boost::json::value& zone : zones->as_array()) {
+      remaining_count -= zone.at_pointer(pointer).to_number<std::size_t>();
+    }
+    if (remaining_count != 0) {
+      problems.push_back(fmt::format("{} {} have no zone", remaining_count, kind));
+    }
+  }
+  for (const std::string& problem : problems) {
+    checker.add_finding("zones", make_error("{}", problem), /*is_advisory=*/true);
+  }
+  if (problems.empty()) {
+    checker.add_finding("zones", std::string("the region survives the loss of any one"));
+  }
+}
+
 }  // namespace
 
 void check_node(const InstallLayout& layout, Role role, std::vector<Finding>& findings) {
@@ -409,6 +445,7 @@ void check_cluster(const api::ClientContext& context, std::vector<Finding>& find
       checker.add_finding(fmt::format("alert {}", alert.at("name").as_string().c_str()),
                           make_error("{}", alert.at("message").as_string().c_str()));
     }
+    check_zones(*status, checker);
   }
 }
 

@@ -285,7 +285,8 @@ std::vector<BlockKey> ClusterState::free_quarantined_blocks(const AddressBlocks&
 
 Status ClusterState::apply_grant(const proto::Grant& grant, StateChanges* changes) {
   const std::optional<LeaseOwners> owners = decode_owners(to_span(grant.vm_ids()));
-  if (!owners || !incarnations_.contains(HostId(grant.host_id()))) {
+  const std::optional<LeaseOwners> former_owners = decode_owners(to_span(grant.former_vm_ids()));
+  if (!owners || !former_owners || !incarnations_.contains(HostId(grant.host_id()))) {
     return make_error("grant names unregistered host_id={}, or has invalid vm_ids",
                       grant.host_id());
   }
@@ -293,6 +294,9 @@ Status ClusterState::apply_grant(const proto::Grant& grant, StateChanges* change
                    .owners = scope_ == StateScope::Full ? *owners : LeaseOwners(),
                    .is_reissued = grant.reissued() || grant.transferred(),
                    .is_transferred = grant.transferred()};
+  if (!former_owners->empty()) {
+    terms.former_owners = scope_ == StateScope::Full ? *former_owners : LeaseOwners();
+  }
   for (const std::uint64_t block_key : grant.block_keys()) {
     const BlockKey key = BlockKey::from_integer(block_key);
     if (terms.is_reissued) {

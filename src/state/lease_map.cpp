@@ -176,13 +176,18 @@ Status LeaseMap::grant_block(BlockKey key, const LeaseTerms& terms) {
   } else if (terms.is_reissued) {
     const Block* block = find_block(key);
     if (block == nullptr || block->state != BlockState::Quarantined ||
-        get_owners(*block) != terms.owners) {
+        get_owners(*block) != terms.former_owners.value_or(terms.owners)) {
       return make_error(
           "block {}:{} cannot be reissued: it is not quarantined with the same owners",
           to_string(key.address), key.first_port);
     }
-    // The block keeps the probation that it had: its owners need none against their own flows.
-    set_block_state(*find_position(key), BlockState::Free);
+    const BlockPosition position = *find_position(key);
+    // Owners need no further probation against their own flows, but a former guest may still run.
+    if (terms.former_owners) {
+      probations_.insert_ports(key.get_endpoint(), position.address.block_size,
+                               position.address.quarantine);
+    }
+    set_block_state(position, BlockState::Free);
   }
   return occupy_block(key, terms, BlockState::Leased);
 }

@@ -94,6 +94,8 @@ struct LeaseTerms {
   bool is_reissued = false;
   /// The block is leased, and changes its holder (S13). It counts as reissued too.
   bool is_transferred = false;
+  /// Grant.former_vm_ids, if it has any.
+  std::optional<LeaseOwners> former_owners;
 };
 
 /// Returns one leased block's term in the lease digest, which is the XOR of all terms.
@@ -177,8 +179,8 @@ class LeaseMap {
   /// gateway had quarantined for `quarantine`. Returns those that were free.
   std::vector<BlockKey> quarantine_moved_ports(BlockKey ports, std::uint32_t port_count,
                                                Duration quarantine);
-  /// Fails unless the block is free, or with `is_reissued`, quarantined with the same owners. The
-  /// lease ID must be above every lease ID of the host.
+  /// Fails unless the block is free, or with `is_reissued`, quarantined with the same or the former
+  /// owners. The lease ID must be above every lease ID of the host.
   Status grant_block(BlockKey key, const LeaseTerms& terms);
   /// Fails unless the transition is one of leased -> fencing -> quarantined, or to free. A block
   /// that becomes free needs a `probation` of that length, or none.

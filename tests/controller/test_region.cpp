@@ -264,6 +264,12 @@ CommandOutcome TestRegion::confirm_down(const std::vector<std::string>& names) {
   });
 }
 
+CommandOutcome TestRegion::confirm_zone_down(const std::string& zone) {
+  return run_command([&](CommandCallback callback) {
+    get_controller(1).confirm_zone_down(zone, std::move(callback), {});
+  });
+}
+
 bool TestRegion::restore_backup(ClusterState backup, std::size_t controller_index) {
   ControllerCore& controller = get_controller(controller_index);
   std::optional<bool> is_history_known;

@@ -88,6 +88,7 @@ class TestRegion {
   CommandOutcome apply_request(const proto::ApplyRequest& request,
                                std::size_t controller_index = 0);
   CommandOutcome confirm_down(const std::vector<std::string>& names);
+  CommandOutcome confirm_zone_down(const std::string& zone);
   /// Restores `backup` through one controller. Returns whether it knows the replaced history.
   bool restore_backup(ClusterState backup, std::size_t controller_index = 0);
   /// Requests blocks for a host from its gateway, and returns whether it gets them within

@@ -69,6 +69,19 @@ TEST_F(ZoneTest, ZoneThatIsDeclaredWhileItIsCutOffIsNotSkipped) {
   EXPECT_FALSE(completes_fence_without(2));
 }
 
+TEST_F(ZoneTest, SkippableCountStaysWhileTheSilentBordersNeedIt) {
+  declare_zones("aabbc");
+  borders[0].is_connected = borders[1].is_connected = false;
+  run_for(3s);
+  declare_zones("abcde");
+  run_for(kPermitWait + 5s);
+  EXPECT_TRUE(completes_fence_without(2));
+
+  borders[0].is_connected = borders[1].is_connected = true;
+  run_for(3s);
+  EXPECT_EQ(get_leader().get_state().get_border_membership().skippable_count(), 0U);
+}
+
 TEST_F(ZoneTest, ZoneWithADowngradedBorderIsNotSkipped) {
   declare_zones("aabbc");
   old_node_features = make_node_version().features() & ~to_mask(Feature::Zones);

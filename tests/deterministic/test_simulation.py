@@ -28,12 +28,18 @@ MUTATIONS = {
         ("src/border/forwarding/forwarder.cpp", r"route != BlockRoute\{frame.*?\}", "false"),
         ("src/agent/host_agent.cpp", r"leases_\.withdraw_lease\(fenced\.lease_id, current_time\);", "")]),
     "second_round": ("unfenced_border", [
-        ("src/controller/fencing/fence_barrier.cpp", r"(\[name, boot_id\] : rounds_->boot_ids\) \{)", r"\1 break;")]),
+        ("src/controller/fencing/fence_barrier.cpp", r"(\[name, boot_id\] : rounds\.boot_ids\) \{)", r"\1 break;")]),
     "permit_wait": ("unfenced_border", [
         ("src/controller/fencing/fence_barrier.cpp", r" \+ get_permit_wait\(options_\.permit_duration\)", "")]),
     "zone_permit": ("unfenced_border", [
         ("src/border/replication/permit.cpp", r"count_skippable_borders\(membership\)",
          "membership.members_size() / 3")]),
+    "takeover_guest": ("early_grant|early_reuse|misdelivered", [
+        ("src/state/resources/attachment_planner.cpp", r" && current\.interface\(\) == vm\.interface\(\)", "")]),
+    "takeover_probation": ("early_grant", [
+        ("src/state/lease_map.cpp", r"if \(terms\.former_owners\)", "if (false)")]),
+    "abandoned_lease": ("broken_flow", [
+        ("src/controller/fencing/abandoned_leases.cpp", r"return vm_ids\.contains\(vm_id\);", "return false;")]),
     "witness_round": ("unfenced_border", [
         ("src/agent/control/witness.cpp", r"\.marker = marker_,", ".marker = query.marker,")]),
     "witness_contact": ("unfenced_border", [
@@ -136,7 +142,8 @@ def test_every_seed_keeps_the_invariants_and_recovers():
                   "reclamations beside a dead border", "borders learned without a controller",
                   "removals of more than a third of the borders", "reclamations beside an isolated zone",
                   "etcd quorums of a minority", "cold starts with a cut link", "states recovered from a border",
-                  "restores with a quorum read", "restores without a quorum read", "unlisted borders confirmed down"]:
+                  "restores with a quorum read", "restores without a quorum read", "unlisted borders confirmed down",
+                  "evacuations", "blocks taken over on another host", "zones confirmed down", "overlapping fences"]:
         assert f"{event}: " in result.stdout
 
 

@@ -1,4 +1,4 @@
-// `border drain|undrain|confirm-down`, `address drain|undrain` and `vm`.
+// `border drain|undrain|confirm-down`, `zone confirm-down`, `address drain|undrain` and `vm`.
 
 #include <boost/json/serialize.hpp>
 
@@ -54,6 +54,33 @@ void add_confirm_down_command(CLI::App& group, const GlobalOptions& options) {
   });
 }
 
+void add_zone_command(CLI::App& app, const GlobalOptions& options) {
+  const auto zone = std::make_shared<std::string>();
+  const auto change = std::make_shared<ChangeOptions>();
+  CLI::App& command =
+      *app.add_subcommand("zone", "Recover from the loss of a zone")
+           ->require_subcommand(1)
+           ->add_subcommand("confirm-down",
+                            "State that a zone's machines are off until this command returns, and "
+                            "reclaim its hosts' blocks");
+  command.add_option("zone", *zone, "The zone")->required();
+  command.add_flag("--dry-run", change->dry_run, "Show what it would revoke; change nothing");
+  command.add_flag("-y,--yes", change->confirmed, "Confirm it although VMs are declared there");
+  set_api_action(command, options, [&options, zone, change](api::ApiClient& client) -> Status {
+    const ChangeRequest request{.path = make_resource_path("zones", *zone) + "/confirm-down"};
+    BLOCKNAT_ASSIGN_OR_RETURN(
+        result, api::take_body(send_confirmed_request(client, request, *change, /*wait=*/20s)));
+    const auto field = std::bind_front(format_field, std::cref(result));
+    print_result(
+        options, result,
+        fmt::format("zone/{} confirmed down{}: {} borders, and {} hosts with {} blocks\n"
+                    "{} VMs are still declared there, with {} flows at their last report",
+                    field("/zone"), change->dry_run ? " (dry run)" : "", field("/borders"),
+                    field("/hosts"), field("/blocks"), field("/vms"), field("/affected_flows")));
+    return {};
+  });
+}
+
 void add_migration_commands(CLI::App& group, const GlobalOptions& options) {
   for (CLI::App* command :
        {group.add_subcommand("migrate", "Declare the VM on another host, and move its flows there"),
@@ -85,6 +112,7 @@ void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
   bind_verb_command(*border.add_subcommand("undrain", "Return a drained border to service"),
                     options, "borders");
   add_confirm_down_command(border, options);
+  add_zone_command(app, options);
 
   CLI::App& vm = *app.add_subcommand("vm", "Suspend or migrate a VM")->require_subcommand(1);
   bind_verb_command(*vm.add_subcommand("suspend", "End the VM's flows, and refuse new ones"),

@@ -52,6 +52,18 @@ void print_versions(const json::value& status) {
   }
 }
 
+void print_zones(const json::value& status) {
+  const json::value* zones = status.as_object().if_contains("zones");
+  for (const json::value& zone : zones != nullptr ? zones->as_array() : json::array()) {
+    const auto field = std::bind_front(format_field, std::cref(zone));
+    fmt::print("Zone:         {}{}: {}/{} controllers, {}/{} borders, {}/{} hosts connected\n",
+               field("/name"), zone.at("down").as_bool() ? " is down" : "",
+               field("/controllers/connected"), field("/controllers/total"),
+               field("/borders/connected"), field("/borders/total"), field("/hosts/connected"),
+               field("/hosts/total"));
+  }
+}
+
 void print_resource_counts(const json::value& status) {
   const auto field = std::bind_front(format_field, std::cref(status));
   if (field("/caught_up") == "no") {
@@ -63,6 +75,7 @@ void print_resource_counts(const json::value& status) {
   fmt::print("Borders:      {}/{} in sync\n", field("/borders/in_sync"), field("/borders/total"));
   fmt::print("Hosts:        {}/{} connected, {} in sync{}\n", field("/hosts/connected"),
              field("/hosts/total"), field("/hosts/in_sync"), describe_disconnected_hosts(status));
+  print_zones(status);
   fmt::print("Gateways:     {}\n", field("/gateways"));
   fmt::print("VMs:          {}\n", field("/vms"));
   fmt::print("Blocks:       {} leased, {} free, {} fencing, {} quarantined\n",

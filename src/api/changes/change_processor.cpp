@@ -232,8 +232,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
 
   json::array list_warnings(const proto::ResourceChangeSet& changes) const {
     json::array warnings = list_gateway_warnings(context_.control_plane, changes);
-    for (const std::string& warning :
-         list_zone_warnings(context_.control_plane.get_state().get_resources(), changes)) {
+    for (const std::string& warning : list_zone_warnings(context_.control_plane, changes)) {
       warnings.emplace_back(warning);
     }
     return warnings;

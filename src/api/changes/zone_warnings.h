@@ -3,13 +3,12 @@
 #include <string>
 #include <vector>
 
-#include "state/cluster_state.h"
+#include "controller/interface/control_plane.h"
 
 namespace blocknat::api {
 
-/// Returns a warning for each zone whose loss would stop reclamation after `change_set`, if that
-/// changes a border. The change need not be committed yet.
-std::vector<std::string> list_zone_warnings(const ResourceSet& resources,
+/// Returns list_zone_risks after `change_set`, if that changes a border or a host.
+std::vector<std::string> list_zone_warnings(const controller::ControlPlane& control_plane,
                                             const proto::ResourceChangeSet& change_set);
 
 }  // namespace blocknat::api

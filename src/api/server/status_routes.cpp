@@ -5,6 +5,7 @@
 #include "api/server/routes.h"
 #include "api/status/service_alerts.h"
 #include "api/status/status_encoding.h"
+#include "api/status/zone_summary.h"
 #include "api/status_page/status_page.h"
 #include "base/version.h"
 
@@ -16,16 +17,35 @@ namespace json = boost::json;
 json::object encode_controllers(const controller::ClusterStatus& cluster) {
   json::array members;
   for (const controller::ControllerStatus& member : cluster.controllers) {
-    members.emplace_back(json::object{{"name", member.name},
-                                      {"connected", member.is_reachable},
-                                      {"version", encode_release(member.release)},
-                                      {"committed_sequence", member.committed_revision.sequence},
-                                      {"durable_sequence", member.durable_revision.sequence}});
+    members.emplace_back(
+        json::object{{"name", member.name},
+                     {"zone", member.zone.empty() ? json::value() : json::value(member.zone)},
+                     {"connected", member.is_reachable},
+                     {"version", encode_release(member.release)},
+                     {"committed_sequence", member.committed_revision.sequence},
+                     {"durable_sequence", member.durable_revision.sequence}});
   }
   return {{"total", cluster.controllers.size()},
           {"connected",
            std::ranges::count_if(cluster.controllers, &controller::ControllerStatus::is_reachable)},
           {"members", std::move(members)}};
+}
+
+json::array encode_zones(ApiContext& context, std::span<const BorderSummary> borders) {
+  const auto encode_counts = [](const NodeCounts& counts) {
+    return json::object{{"total", counts.total}, {"connected", counts.connected}};
+  };
+  json::array zones;
+  if (context.has_caught_up) {
+    for (const ZoneSummary& zone : summarize_zones(context.control_plane, borders)) {
+      zones.emplace_back(json::object{{"name", zone.name},
+                                      {"down", zone.is_down},
+                                      {"controllers", encode_counts(zone.controllers)},
+                                      {"borders", encode_counts(zone.borders)},
+                                      {"hosts", encode_counts(zone.hosts)}});
+    }
+  }
+  return zones;
 }
 
 json::array encode_pending_features(const controller::ClusterStatus& cluster) {
@@ -136,6 +156,7 @@ void get_status(ApiContext& context, const Request& request, const Responder& re
                              {"in_sync", hosts.in_sync},
                              {"disconnected_names", json::array(hosts.disconnected_names.begin(),
                                                                 hosts.disconnected_names.end())}}},
+      {"zones", encode_zones(context, borders)},
       {"gateways", context.get_resources().get_gateways().size()},
       {"vms", context.get_resources().get_vms().size()},
       {"blocks", encode_block_counts(count_blocks(context.get_leases()))},

@@ -8,6 +8,7 @@
 
 #include "api/status/overload_report.h"
 #include "api/status/routing_summary.h"
+#include "api/status/zone_summary.h"
 #include "protocol/diagnostics.pb.h"
 
 namespace blocknat::api {
@@ -138,6 +139,21 @@ void add_border_alerts(std::span<const BorderSummary> borders, bool has_hosts, A
   }
 }
 
+void add_zone_alert(controller::ControlPlane& control_plane, std::span<const BorderSummary> borders,
+                    Alerts& alerts) {
+  std::vector<std::string> names;
+  for (const ZoneSummary& zone : summarize_zones(control_plane, borders)) {
+    if (zone.is_down) {
+      names.push_back(zone.name);
+    }
+  }
+  if (!names.empty()) {
+    alerts.push_back(
+        {.name = "ZoneDown",
+         .message = "no node of these zones is connected: " + summarize_items(names, ", ")});
+  }
+}
+
 }  // namespace
 
 std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_plane,
@@ -152,6 +168,7 @@ std::vector<ServiceAlert> list_service_alerts(controller::ControlPlane& control_
   }
   add_gateway_alerts(control_plane, borders, alerts);
   add_host_alerts(control_plane, borders, alerts);
+  add_zone_alert(control_plane, borders, alerts);
   add_border_alerts(borders, !resources.get_hosts().empty(), alerts);
   return alerts;
 }
@@ -198,6 +215,9 @@ std::vector<ServiceAlert> list_service_risks(controller::ControlPlane& control_p
   add_risk("FastPathBlocksExceeded",
            "borders forward some addresses in user space, because --fast-path-blocks is too low",
            small_tables, false);
+  for (std::string& message : list_zone_risks(get_zone_layout(control_plane))) {
+    risks.push_back({.name = "ZoneNotRedundant", .message = std::move(message)});
+  }
   for (const auto& [name, kind, nodes] :
        {std::tuple{"BorderOverloaded", "borders", &overloads.borders},
         {"HostOverloaded", "hosts", &overloads.hosts}}) {

@@ -7,10 +7,17 @@
 /// Conditions of the data path, which the control plane's own alerts do not cover.
 namespace blocknat::api {
 
-inline constexpr const char* kServiceAlertNames[] = {
-    "NoHealthyBorder", "NoUsableBlock",          "AddressNotAnnounced", "RouterSessionDown",
-    "BorderDegraded",  "SlowFailureDetection",   "HostWithoutBorder",   "BirdConfigOutdated",
-    "PoolExhausted",   "HostRefusingConnections"};
+inline constexpr const char* kServiceAlertNames[] = {"NoHealthyBorder",
+                                                     "NoUsableBlock",
+                                                     "AddressNotAnnounced",
+                                                     "RouterSessionDown",
+                                                     "BorderDegraded",
+                                                     "SlowFailureDetection",
+                                                     "HostWithoutBorder",
+                                                     "BirdConfigOutdated",
+                                                     "PoolExhausted",
+                                                     "HostRefusingConnections",
+                                                     "ZoneDown"};
 
 struct ServiceAlert {
   /// One of kServiceAlertNames.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/allocation/block_selector.h"
+#include "controller/allocation/former_blocks.h"
 #include "controller/allocation/slice_planner.h"
 #include "state/features.h"
 
@@ -108,7 +109,12 @@ proto::Grant BlockAllocator::plan_grant(const proto::BlockDemand& demand, std::u
   grant.set_host_id(host_id_.get_value());
   if (const auto blocks = list_reissuable_blocks(); !blocks.empty()) {
     grant.set_reissued(true);
-    append_owners(state_.get_leases().get_owners(*blocks.front()), *grant.mutable_vm_ids());
+    LeaseOwners owners = state_.get_leases().get_owners(*blocks.front());
+    if (!is_own_block(*blocks.front())) {
+      append_owners(owners, *grant.mutable_former_vm_ids());
+      owners = find_successors(state_, pool_, host_id_, owners).value();
+    }
+    append_owners(owners, *grant.mutable_vm_ids());
     for (const HostBlock* block :
          std::span(blocks).first(std::min<std::size_t>(max_count, blocks.size()))) {
       grant.add_block_keys(block->key.to_integer());
@@ -193,6 +199,9 @@ std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
     if (block->state == BlockState::Quarantined && is_own_block(*block)) {
       reissuable_blocks.push_back(&*block);
     }
+  }
+  if (reissuable_blocks.empty()) {
+    reissuable_blocks = list_former_blocks(state_, pool_, host_id_, vm_id_);
   }
   // Blocks without a probation go first, and of those the newest.
   std::ranges::sort(reissuable_blocks, std::greater{}, [&](const HostBlock* block) {

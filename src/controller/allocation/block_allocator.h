@@ -39,8 +39,8 @@ class BlockAllocator {
   bool can_grant_slice() const;
   /// Returns whether the VM would be granted a slice if it released its whole blocks.
   bool can_exchange_blocks() const;
-  /// Returns the VM's own quarantined blocks that replace its floor, if the pool is short of
-  /// others.
+  /// Returns the VM's own quarantined blocks, on this host or a former one, that replace its floor
+  /// if the pool is short of others.
   std::vector<const HostBlock*> list_reissuable_blocks() const;
   /// Orders the pool's addresses: that of the VM's latest lease, so that a VM keeps one public
   /// address, and then by decreasing free count.

@@ -7,7 +7,10 @@ void EntryBuilder::stage_record(proto::LogRecord record) {
   writer_.stage_record(std::move(record), changes);
   pools_.apply_changes(changes);
   has_gateway_change_ |= !changes.gateways.empty();
+  changed_hosts_.insert(changed_hosts_.end(), changes.hosts.begin(), changes.hosts.end());
+  fence_serial_ += changes.reloaded ? 1 : 0;
   for (const BlockChange& change : changes.blocks) {
+    fence_serial_ += change.state == BlockState::Fencing ? 1 : 0;
     if (change.state == BlockState::Quarantined) {
       quarantined_blocks_.push_back(change);
     }

@@ -7,6 +7,9 @@
 
 namespace blocknat::controller {
 
+/// About 1 MiB of an entry.
+inline constexpr std::size_t kMaxFencesPerRecord = 131072;
+
 /// Stages the records of a leader's next entry, and keeps the pools and the changes that the
 /// planners depend on.
 class EntryBuilder {
@@ -29,6 +32,10 @@ class EntryBuilder {
   std::vector<BlockChange> take_quarantined_blocks() {
     return std::exchange(quarantined_blocks_, {});
   }
+  /// Returns the hosts whose declaration, VMs, moves or incarnation changed since the last call.
+  std::vector<HostId> take_changed_hosts() { return std::exchange(changed_hosts_, {}); }
+  /// Returns a number that increases whenever a block starts fencing.
+  std::uint64_t get_fence_serial() const { return fence_serial_; }
   /// Initially true, and set by each change of a gateway or of its assigned addresses.
   bool has_gateway_change() const { return has_gateway_change_; }
   void clear_gateway_change() { has_gateway_change_ = false; }
@@ -38,6 +45,8 @@ class EntryBuilder {
   LogWriter& writer_;
   PoolIndex pools_;
   std::vector<BlockChange> quarantined_blocks_;
+  std::vector<HostId> changed_hosts_;
+  std::uint64_t fence_serial_ = 0;
   bool has_gateway_change_ = true;
 };
 

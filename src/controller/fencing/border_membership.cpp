@@ -124,6 +124,14 @@ std::optional<proto::BorderMembership> plan_membership_change(const ClusterView&
   membership.set_previous_skippable_count(
       view.get_state().get_border_membership().skippable_count());
   membership.set_skippable_count(plan_skippable_count(view.get_state(), membership));
+  // With a count below the silent members, no fence could pass, nor a change that raises it again.
+  const auto silent_count = std::ranges::count_if(
+      membership.members(),
+      [&](const proto::Border& member) { return !view.is_border_heard(member, current_time); });
+  if (silent_count > count_skippable_borders(membership)) {
+    membership.set_skippable_count(
+        std::max(membership.skippable_count(), membership.previous_skippable_count()));
+  }
   return has_additions || has_removals ||
                  membership.skippable_count() != membership.previous_skippable_count()
              ? std::optional(membership)

@@ -21,6 +21,8 @@ constexpr Duration kReconnectDelay = 2s;
 constexpr Duration kMaxSilenceInWait = 10s;
 /// Running borders report a marker within this time.
 constexpr Duration kReportDelay = 1s;
+/// This many permit waits overlap at most, so a fence gets its own within 4 s.
+constexpr int kMaxOverlapCount = 10;
 
 std::vector<std::string> list_names(const std::vector<const proto::Border*>& borders) {
   std::vector<std::string> names;
@@ -33,20 +35,92 @@ std::vector<std::string> list_names(const std::vector<const proto::Border*>& bor
 
 }  // namespace
 
-std::optional<BarrierResult> FenceBarrier::advance_rounds(MonotonicTime current_time) {
+std::optional<BarrierResult> FenceBarrier::advance_rounds(std::uint64_t fence_serial,
+                                                          MonotonicTime current_time) {
   waiting_time_ =
       has_requested_work() ? std::optional(waiting_time_.value_or(current_time)) : std::nullopt;
   if (!has_requested_work() && !witnesses_.is_changing()) {
-    rounds_.reset();
+    reset_rounds();
     return std::nullopt;
   }
-  if (!rounds_ || should_restart_rounds(current_time)) {
-    start_rounds(current_time);
+  if (std::optional<BarrierResult> result = advance_earlier_rounds(current_time)) {
+    waiting_time_.reset();
+    return result;
+  }
+  if (should_overlap_rounds(fence_serial, current_time)) {
+    // The barrier is idle until the next call, so that the witnesses can change.
+    earlier_rounds_.push_back(*std::exchange(rounds_, std::nullopt));
+    return std::nullopt;
+  }
+  if (!rounds_ || should_restart_rounds(fence_serial, current_time)) {
+    start_rounds(fence_serial, current_time);
   }
   if (rounds_->round_token == 0 && rounds_->fence_id == 0) {
     advance_first_round(current_time);
   }
-  return rounds_->round_token != 0 ? advance_second_round() : std::nullopt;
+  const RoundState state = check_second_round(*rounds_);
+  if (state == RoundState::Failed) {
+    rounds_.reset();
+  }
+  if (state != RoundState::Complete) {
+    return std::nullopt;
+  }
+  BarrierResult result = std::move(rounds_->result);
+  reset_rounds();
+  waiting_time_.reset();
+  return result;
+}
+
+std::optional<BarrierResult> FenceBarrier::advance_earlier_rounds(MonotonicTime current_time) {
+  std::erase_if(earlier_rounds_, [&](const Rounds& rounds) {
+    return has_lost_border(*rounds.permit_wait, current_time) ||
+           check_second_round(rounds) == RoundState::Failed;
+  });
+  const auto is_due = [&](std::size_t index) {
+    return index < earlier_rounds_.size() &&
+           current_time >= earlier_rounds_[index].permit_wait->end_time;
+  };
+  if (!is_due(0)) {
+    return std::nullopt;
+  }
+  if (check_second_round(earlier_rounds_.front()) != RoundState::Complete) {
+    while (is_due(1)) {
+      earlier_rounds_.pop_front();
+    }
+    if (Rounds& rounds = earlier_rounds_.front(); rounds.round_token == 0) {
+      rounds.boot_ids = rounds.permit_wait->boot_ids;
+      start_second_round(rounds, current_time);
+    }
+    return std::nullopt;
+  }
+  BarrierResult result = std::move(earlier_rounds_.front().result);
+  earlier_rounds_.pop_front();
+  output_.log_event("an earlier fence has waited out the permits of the missing borders");
+  // A change of the witnesses is settled only once, and the next one needs its own rounds.
+  for (Rounds& rounds : earlier_rounds_) {
+    rounds.result.settles_witnesses &= !result.settles_witnesses;
+  }
+  if (rounds_) {
+    rounds_->result.settles_witnesses &= !result.settles_witnesses;
+  }
+  return result;
+}
+
+void FenceBarrier::reset_rounds() {
+  rounds_.reset();
+  earlier_rounds_.clear();
+}
+
+std::uint64_t FenceBarrier::get_round_token() const {
+  if (rounds_ && rounds_->round_token != 0) {
+    return rounds_->round_token;
+  }
+  return earlier_rounds_.empty() ? 0 : earlier_rounds_.front().round_token;
+}
+
+bool FenceBarrier::is_waiting_for_any(const std::vector<std::string>& names) const {
+  return rounds_ && rounds_->round_token == 0 &&
+         std::ranges::find_first_of(missing_borders_, names) != missing_borders_.end();
 }
 
 bool FenceBarrier::defers_membership_change(MonotonicTime current_time) const {
@@ -61,19 +135,32 @@ bool FenceBarrier::has_requested_work() const {
   return view_.get_state().get_leases().get_fencing_count() != 0 || view_.is_membership_changing();
 }
 
-bool FenceBarrier::should_restart_rounds(MonotonicTime current_time) const {
+bool FenceBarrier::should_restart_rounds(std::uint64_t fence_serial,
+                                         MonotonicTime current_time) const {
   if (rounds_->fence_id != 0 || current_time - rounds_->phase_time <= kRoundTimeout) {
     return false;
   }
-  const std::size_t fence_count = rounds_->result.fenced_leases.size();
-  const bool lacks_fences = !view_.is_membership_changing() &&
-                            fence_count != view_.get_state().get_leases().get_fencing_count();
+  const bool lacks_fences =
+      !view_.is_membership_changing() && rounds_->fence_serial != fence_serial;
   // Later fences must not keep postponing the end of a wait.
-  return rounds_->round_token != 0 || (lacks_fences && (!rounds_->permit_wait || fence_count == 0));
+  return rounds_->round_token != 0 ||
+         (lacks_fences && (!rounds_->permit_wait || rounds_->result.fenced_leases.empty()));
 }
 
-void FenceBarrier::start_rounds(MonotonicTime current_time) {
+bool FenceBarrier::should_overlap_rounds(std::uint64_t fence_serial,
+                                         MonotonicTime current_time) const {
+  if (!rounds_ || !rounds_->permit_wait || rounds_->round_token != 0 || rounds_->fence_id != 0 ||
+      rounds_->fence_serial == fence_serial || rounds_->result.fenced_leases.empty() ||
+      missing_borders_.empty()) {
+    return false;
+  }
+  const Duration duration = get_permit_wait(options_.permit_duration);
+  return current_time >= rounds_->permit_wait->end_time - duration + duration / kMaxOverlapCount;
+}
+
+void FenceBarrier::start_rounds(std::uint64_t fence_serial, MonotonicTime current_time) {
   rounds_ = Rounds{.target_sequence = view_.log.get_committed_revision().sequence,
+                   .fence_serial = fence_serial,
                    .needs_marker = witnesses_.get_marker().has_position(),
                    .phase_time = current_time};
   if (!view_.is_membership_changing()) {
@@ -129,7 +216,7 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
       rounds_->target_sequence = witnesses_.repeat_marker();
     }
   } else if ((missing_borders.empty() && is_witnessed()) || advance_permit_wait(current_time)) {
-    start_second_round(current_time);
+    start_second_round(*rounds_, current_time);
   } else if (options_.has_fence_command && current_time >= fence_retry_time_ &&
              rounds_->fence_command_timer.has_held_for(kReconnectDelay, current_time) &&
              std::ranges::all_of(missing_borders, [&](const proto::Border* border) {
@@ -144,12 +231,7 @@ void FenceBarrier::advance_first_round(MonotonicTime current_time) {
 
 bool FenceBarrier::advance_permit_wait(MonotonicTime current_time) {
   std::optional<PermitWait>& wait = rounds_->permit_wait;
-  const auto has_ended = [&](const auto& entry) {
-    const BorderRecord* border = view_.borders.find_record(entry.first);
-    return border == nullptr || border->report.boot_id() != entry.second ||
-           current_time - border->report_time > kMaxSilenceInWait;
-  };
-  if (wait && std::ranges::any_of(wait->boot_ids, has_ended)) {
+  if (wait && has_lost_border(*wait, current_time)) {
     wait.reset();
   }
   const auto forwards_without_permit = [&](const std::string& name) {
@@ -189,7 +271,7 @@ void FenceBarrier::handle_fence_result(std::uint64_t fence_id, bool is_success,
   }
   rounds_->fence_id = 0;
   if (is_success) {
-    start_second_round(current_time);
+    start_second_round(*rounds_, current_time);
   } else {
     fence_retry_time_ = current_time + kFenceRetryDelay;
   }
@@ -227,32 +309,36 @@ Status FenceBarrier::confirm_down(const std::vector<std::string>& names,
         "and erase its data directory first",
         fmt::join(names, ", "));
   }
-  start_second_round(current_time);
+  start_second_round(*rounds_, current_time);
   return {};
 }
 
-void FenceBarrier::start_second_round(MonotonicTime current_time) {
-  rounds_->round_token = random_() | 1;
-  rounds_->phase_time = current_time;
+bool FenceBarrier::has_lost_border(const PermitWait& wait, MonotonicTime current_time) const {
+  return std::ranges::any_of(wait.boot_ids, [&](const auto& entry) {
+    const BorderRecord* border = view_.borders.find_record(entry.first);
+    return border == nullptr || border->report.boot_id() != entry.second ||
+           current_time - border->report_time > kMaxSilenceInWait;
+  });
 }
 
-std::optional<BarrierResult> FenceBarrier::advance_second_round() {
+void FenceBarrier::start_second_round(Rounds& rounds, MonotonicTime current_time) {
+  rounds.round_token = random_() | 1;
+  rounds.phase_time = current_time;
+}
+
+FenceBarrier::RoundState FenceBarrier::check_second_round(const Rounds& rounds) const {
+  if (rounds.round_token == 0) {
+    return RoundState::Waiting;
+  }
   bool is_complete = true;
-  for (const auto& [name, boot_id] : rounds_->boot_ids) {
+  for (const auto& [name, boot_id] : rounds.boot_ids) {
     const BorderRecord* border = view_.borders.find_record(name);
     if (border == nullptr || border->report.boot_id() != boot_id || !border->report.caught_up()) {
-      rounds_.reset();
-      return std::nullopt;
+      return RoundState::Failed;
     }
-    is_complete &= border->report.round_token() == rounds_->round_token;
+    is_complete &= border->report.round_token() == rounds.round_token;
   }
-  if (!is_complete) {
-    return std::nullopt;
-  }
-  BarrierResult result = std::move(rounds_->result);
-  rounds_.reset();
-  waiting_time_.reset();
-  return result;
+  return is_complete ? RoundState::Complete : RoundState::Waiting;
 }
 
 void FenceBarrier::track_silent_borders(MonotonicTime current_time) {
@@ -270,7 +356,7 @@ void FenceBarrier::track_silent_borders(MonotonicTime current_time) {
   };
   // Rounds that have omitted a border are invalid once it may run.
   if (std::erase_if(retired_borders_, std::not_fn(is_still_retired)) != 0) {
-    rounds_.reset();
+    reset_rounds();
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -26,7 +27,7 @@ struct BarrierResult {
 /// Collects the two rounds of border reports that a fence, or a change of the borders or witnesses,
 /// needs (S7, S8). Once the log has a marker, the first round also covers the witnesses. It may
 /// lack either them or a third or one zone of the borders, and then waits for the permits to
-/// expire.
+/// expire. Later fences need a wait of their own, which overlaps the earlier ones.
 ///
 /// Its progress belongs to one leader, and a new leader starts again.
 class FenceBarrier {
@@ -36,14 +37,17 @@ class FenceBarrier {
       : view_(view), witnesses_(witnesses), output_(output), random_(random), options_(options) {}
 
   /// Starts or advances the rounds. No record may be staged. Fences wait while a membership change
-  /// is unsettled.
-  std::optional<BarrierResult> advance_rounds(MonotonicTime current_time);
+  /// is unsettled. `fence_serial` is that of the EntryBuilder.
+  std::optional<BarrierResult> advance_rounds(std::uint64_t fence_serial,
+                                              MonotonicTime current_time);
   bool is_idle() const { return !rounds_; }
   /// Returns whether a fence or a change of the witnesses may complete with the present members. A
   /// membership change would only postpone it, and without the witnesses add a wait of its own.
   bool defers_membership_change(MonotonicTime current_time) const;
   /// Abandons the rounds in progress. Must follow each membership change.
-  void reset_rounds() { rounds_.reset(); }
+  void reset_rounds();
+  /// Returns whether the first round lacks one of the borders in `names`.
+  bool is_waiting_for_any(const std::vector<std::string>& names) const;
   /// Takes the operator's word that `names` are down now. Rounds omit the deleted ones from then
   /// on. If any is declared, fails unless the first round is waiting for no other border.
   Status confirm_down(const std::vector<std::string>& names, MonotonicTime current_time);
@@ -53,7 +57,7 @@ class FenceBarrier {
   void track_silent_borders(MonotonicTime current_time);
 
   /// Returns the token that requests the second round, or 0.
-  std::uint64_t get_round_token() const { return rounds_ ? rounds_->round_token : 0; }
+  std::uint64_t get_round_token() const;
   std::optional<Alert> get_alert(MonotonicTime current_time) const;
 
  private:
@@ -67,6 +71,7 @@ class FenceBarrier {
 
   struct Rounds {
     std::uint64_t target_sequence = 0;
+    std::uint64_t fence_serial = 0;
     /// True until a marker has been staged, which then is `target_sequence`.
     bool needs_marker = false;
     MonotonicTime phase_time;
@@ -82,17 +87,24 @@ class FenceBarrier {
     std::uint64_t round_token = 0;
   };
 
+  enum class RoundState { Waiting, Complete, Failed };
+
   /// Returns whether a fence or a change of the border membership is waiting.
   bool has_requested_work() const;
-  bool should_restart_rounds(MonotonicTime current_time) const;
-  void start_rounds(MonotonicTime current_time);
+  bool should_restart_rounds(std::uint64_t fence_serial, MonotonicTime current_time) const;
+  /// Returns whether the rounds wait for the permits of missing borders, and lack later fences.
+  bool should_overlap_rounds(std::uint64_t fence_serial, MonotonicTime current_time) const;
+  void start_rounds(std::uint64_t fence_serial, MonotonicTime current_time);
+  std::optional<BarrierResult> advance_earlier_rounds(MonotonicTime current_time);
   /// Records the boot IDs of the borders that have reported, and returns the other members.
   std::vector<const proto::Border*> collect_first_round(MonotonicTime current_time);
   void advance_first_round(MonotonicTime current_time);
   /// Returns whether the wait has ended, and then keeps only the borders that preceded it.
   bool advance_permit_wait(MonotonicTime current_time);
-  void start_second_round(MonotonicTime current_time);
-  std::optional<BarrierResult> advance_second_round();
+  /// Returns whether a border that preceded `wait` has restarted, or has long been silent.
+  bool has_lost_border(const PermitWait& wait, MonotonicTime current_time) const;
+  void start_second_round(Rounds& rounds, MonotonicTime current_time);
+  RoundState check_second_round(const Rounds& rounds) const;
   const google::protobuf::RepeatedPtrField<proto::Border>& get_participants() const;
   int count_skippable_participants() const;
   bool is_witnessed() const;
@@ -107,6 +119,8 @@ class FenceBarrier {
   Random& random_;
   const ControllerOptions& options_;
   std::optional<Rounds> rounds_;
+  /// Oldest first. Each is in or past its permit wait, and has the fences of those before it.
+  std::deque<Rounds> earlier_rounds_;
   std::optional<MonotonicTime> waiting_time_;
   std::vector<std::string> missing_borders_;
   /// The deleted participants that are confirmed down, and have been silent since. They stay down

@@ -3,27 +3,29 @@
 #include <utility>
 
 #include "controller/fencing/border_membership.h"
+#include "controller/fencing/zone_confirmation.h"
 #include "protocol/tunnel.h"
 #include "state/permit_rules.h"
+#include "state/resources/apply_error.h"
 
 namespace blocknat::controller {
 namespace {
 
 constexpr Duration kSilenceCheckInterval = 250ms;
-/// About 1 MiB of an entry. The next check fences further blocks.
-constexpr std::size_t kMaxFencesPerCheck = 131072;
 
 }  // namespace
 
 Revoker::Revoker(ClusterView view, EntryBuilder& builder, ControllerOutput& output, Random& random,
-                 const ControllerOptions& options, MonotonicTime current_time)
+                 const ControllerOptions& options, ConfigCheck has_current_config,
+                 MonotonicTime current_time)
     : view_(view),
       builder_(builder),
       output_(output),
+      options_(options),
       witnesses_(view, builder, output),
       barrier_(view, witnesses_, output, random, options),
       verifier_(view, builder, output, current_time),
-      silence_monitor_(view, current_time),
+      silence_monitor_(view, std::move(has_current_config), current_time),
       silence_check_time_(current_time) {
   for (const LeaseReference& lease :
        list_revoked_leases(view_.get_state().get_leases(), BlockState::Quarantined)) {
@@ -37,6 +39,7 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
   for (const BlockChange& change : builder_.take_quarantined_blocks()) {
     start_quarantine({.key = change.key, .lease_id = change.lease_id}, current_time);
   }
+  abandoned_leases_.record_changes(builder_.take_changed_hosts());
   barrier_.track_silent_borders(current_time);
   witnesses_.track_borders(current_time);
   witnesses_.plan_durability(current_time);
@@ -62,7 +65,7 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
   if (current_time >= silence_check_time_) {
     silence_check_time_ = current_time + kSilenceCheckInterval;
     fence_ownerless_leases();
-    fence_silent_hosts(current_time);
+    fence_abandoned_leases(kMaxFencesPerRecord - fence_silent_hosts(current_time), current_time);
   }
 }
 
@@ -91,6 +94,15 @@ Status Revoker::confirm_borders_down(const std::vector<std::string>& names,
   return barrier_.confirm_down(names, current_time);
 }
 
+std::optional<proto::ApplyError> Revoker::confirm_zone_down(const std::string& zone,
+                                                            MonotonicTime current_time) {
+  if (verifier_.is_verifying()) {
+    return make_apply_error(proto::ApplyError::CONFLICT, verifier_.describe_wait(current_time));
+  }
+  return ZoneConfirmation{view_, options_, silence_monitor_, builder_, barrier_}.confirm_zone_down(
+      zone, current_time);
+}
+
 std::vector<Alert> Revoker::get_alerts(MonotonicTime current_time) const {
   std::vector<Alert> alerts;
   for (const auto& alert : {verifier_.get_alert(current_time), barrier_.get_alert(current_time),
@@ -104,7 +116,8 @@ std::vector<Alert> Revoker::get_alerts(MonotonicTime current_time) const {
 
 void Revoker::advance_barrier(MonotonicTime current_time) {
   const bool was_membership_changing = view_.is_membership_changing();
-  if (const std::optional<BarrierResult> result = barrier_.advance_rounds(current_time)) {
+  if (const std::optional<BarrierResult> result =
+          barrier_.advance_rounds(builder_.get_fence_serial(), current_time)) {
     apply_barrier_result(*result, current_time);
   }
   if (barrier_.is_idle()) {
@@ -174,7 +187,7 @@ void Revoker::fence_ownerless_leases() {
     for (const HostBlock& block : leases.get_host_blocks(HostId(host.uid()))) {
       if (block.state == BlockState::Leased && !block.vm_id.is_valid() &&
           leases.get_owners(block).empty() &&
-          std::cmp_less(blocks.block_keys_size(), kMaxFencesPerCheck)) {
+          std::cmp_less(blocks.block_keys_size(), kMaxFencesPerRecord)) {
         blocks.add_block_keys(block.key.to_integer());
       }
     }
@@ -187,9 +200,9 @@ void Revoker::fence_ownerless_leases() {
   }
 }
 
-void Revoker::fence_silent_hosts(MonotonicTime current_time) {
+std::size_t Revoker::fence_silent_hosts(MonotonicTime current_time) {
   const ClusterState& state = view_.get_state();
-  std::size_t remaining_count = kMaxFencesPerCheck;
+  std::size_t remaining_count = kMaxFencesPerRecord;
   for (const HostId host_id : silence_monitor_.find_hosts_to_revoke(current_time)) {
     if (remaining_count == 0) {
       break;
@@ -203,6 +216,16 @@ void Revoker::fence_silent_hosts(MonotonicTime current_time) {
     output_.log_event(
         fmt::format("revoking {} leases of silent host {}", blocks.block_keys_size(),
                     state.get_resources().get_hosts().find_by_uid(host_id.get_value())->name()));
+    builder_.stage_transition(std::move(blocks), BlockState::Fencing);
+  }
+  return kMaxFencesPerRecord - remaining_count;
+}
+
+void Revoker::fence_abandoned_leases(std::size_t max_count, MonotonicTime current_time) {
+  proto::BlockList blocks = abandoned_leases_.find_blocks(max_count, current_time);
+  if (!blocks.block_keys().empty()) {
+    output_.log_event(fmt::format("revoking {} leases of VMs that have left silent hosts",
+                                  blocks.block_keys_size()));
     builder_.stage_transition(std::move(blocks), BlockState::Fencing);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "controller/allocation/entry_builder.h"
+#include "controller/fencing/abandoned_leases.h"
 #include "controller/fencing/fence_barrier.h"
 #include "controller/fencing/membership_verifier.h"
 #include "controller/fencing/silence_monitor.h"
@@ -13,7 +14,8 @@ namespace blocknat::controller {
 class Revoker {
  public:
   Revoker(ClusterView view, EntryBuilder& builder, ControllerOutput& output, Random& random,
-          const ControllerOptions& options, MonotonicTime current_time);
+          const ControllerOptions& options, ConfigCheck has_current_config,
+          MonotonicTime current_time);
 
   /// Stages the records that are due. No record may be staged yet. Call it on every tick.
   void plan_revocations(MonotonicTime current_time);
@@ -22,6 +24,9 @@ class Revoker {
   /// Fails unless `names` are silent members for which a fence or a removal is waiting. See
   /// ControlPlane::confirm_borders_down for an empty list.
   Status confirm_borders_down(const std::vector<std::string>& names, MonotonicTime current_time);
+  /// See ControlPlane::confirm_zone_down.
+  std::optional<proto::ApplyError> confirm_zone_down(const std::string& zone,
+                                                     MonotonicTime current_time);
 
   FenceBarrier& get_barrier() { return barrier_; }
   SilenceMonitor& get_silence_monitor() { return silence_monitor_; }
@@ -35,15 +40,19 @@ class Revoker {
   void stage_membership(proto::BorderMembership membership);
   void start_quarantine(const LeaseReference& lease, MonotonicTime current_time);
   void fence_ownerless_leases();
-  void fence_silent_hosts(MonotonicTime current_time);
+  /// Returns the number of blocks that it has fenced.
+  std::size_t fence_silent_hosts(MonotonicTime current_time);
+  void fence_abandoned_leases(std::size_t max_count, MonotonicTime current_time);
 
   ClusterView view_;
   EntryBuilder& builder_;
   ControllerOutput& output_;
+  const ControllerOptions& options_;
   WitnessPlanner witnesses_;
   FenceBarrier barrier_;
   MembershipVerifier verifier_;
   SilenceMonitor silence_monitor_;
+  AbandonedLeaseFinder abandoned_leases_{view_, silence_monitor_};
   TransitionQueue fenced_blocks_{BlockState::Fencing};
   TransitionQueue quarantined_blocks_{BlockState::Quarantined};
   MonotonicTime silence_check_time_;

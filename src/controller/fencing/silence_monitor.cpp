@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "state/permit_rules.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kMinGaplessPeriod = 1s;
 constexpr Duration kMinMembershipDelay = 6s;
 /// Running hosts are heard within this time, however short `host_timeout` is.
 constexpr Duration kMaxReportInterval = 2s;
+/// It exceeds a restart of an agent, and its change of controllers.
+constexpr Duration kAbandonmentDelay = 5s;
 constexpr int kEchoesPerHostTimeout = 10;
 
 bool has_leased_block(const LeaseMap& leases, HostId host_id) {
@@ -47,6 +51,11 @@ bool is_mass_silence(std::size_t silent_count, std::size_t holder_count) {
          (silent_count >= 50 && silent_count * 10 > holder_count);
 }
 
+Alert make_suspension_alert(std::size_t host_count, std::string_view reason) {
+  return {"RevocationSuspended",
+          fmt::format("{} silent hosts keep their leases, because {}", host_count, reason)};
+}
+
 }  // namespace
 
 std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_time) {
@@ -69,27 +78,32 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
     return get_agent_outage(host_id, current_time) < host_timeout ||
            !has_leased_block(view_.get_state().get_leases(), host_id);
   });
+  update_silent_zones(current_time);
   std::vector<HostId> expired_hosts;
   std::size_t holder_count = 0;
   std::size_t silent_count = 0;
   std::size_t overdue_count = 0;
+  std::size_t exempt_count = 0;
   for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
     const HostId host_id(host.uid());
-    if (has_leased_block(view_.get_state().get_leases(), host_id)) {
-      const Duration silence = get_silence(host_id, current_time);
-      if (silence >= host_timeout) {
-        expired_hosts.push_back(host_id);
-      }
-      if (hosts_without_agent_.contains(host_id)) {
-        continue;
-      }
+    if (!has_leased_block(view_.get_state().get_leases(), host_id)) {
+      continue;
+    }
+    const Duration silence = get_silence(host_id, current_time);
+    if (silent_zones_.contains(host.zone())) {
+      exempt_count += silence >= host_timeout ? 1 : 0;
+      continue;
+    }
+    if (silence >= host_timeout) {
+      expired_hosts.push_back(host_id);
+    }
+    if (!hosts_without_agent_.contains(host_id)) {
       ++holder_count;
       // Hosts that fell silent together expire at slightly different times.
       silent_count += silence >= host_timeout / 2 ? 1 : 0;
       overdue_count += silence >= std::max(host_timeout / 2, kMaxReportInterval) ? 1 : 0;
     }
   }
-  alert_.reset();
   // The hosts are not all heard at the moment when their network returns.
   if (is_mass_silence(overdue_count, holder_count)) {
     recovery_end_time_ = current_time + std::max(host_timeout, kMaxReportInterval);
@@ -101,21 +115,42 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
   if (!suspension_reason && current_time < recovery_end_time_) {
     suspension_reason = "many lease holders were silent within the last host_timeout";
   }
+  alert_.reset();
   if (suspension_reason && !expired_hosts.empty()) {
-    alert_ =
-        Alert{"RevocationSuspended", fmt::format("{} silent hosts keep their leases, because {}",
-                                                 expired_hosts.size(), *suspension_reason)};
+    alert_ = make_suspension_alert(expired_hosts.size() + exempt_count, *suspension_reason);
     expired_hosts.clear();
+  } else if (exempt_count != 0) {
+    alert_ = make_suspension_alert(exempt_count, "their whole zone is or was silent");
   }
   return exclude_forwarding_hosts(expired_hosts, current_time);
+}
+
+void SilenceMonitor::update_silent_zones(MonotonicTime current_time) {
+  std::map<std::string_view, bool> are_zones_heard;
+  for (const proto::Border& member : view_.get_member_borders()) {
+    if (!member.zone().empty()) {
+      are_zones_heard[member.zone()] |= view_.is_border_heard(member, current_time);
+    }
+  }
+  const Duration host_timeout = view_.get_host_timeout();
+  for (const auto& [zone, is_heard] : are_zones_heard) {
+    const auto is_running_there = [&](const proto::Host& host) {
+      return host.zone() == zone &&
+             get_silence(HostId(host.uid()), current_time) < host_timeout / 2;
+    };
+    if (!is_heard &&
+        std::ranges::none_of(view_.get_state().get_resources().get_hosts(), is_running_there)) {
+      silent_zones_[std::string(zone)] = current_time + std::max(host_timeout, kMaxReportInterval);
+    }
+  }
+  std::erase_if(silent_zones_, [&](const auto& entry) { return current_time >= entry.second; });
 }
 
 std::vector<HostId> SilenceMonitor::exclude_forwarding_hosts(
     const std::vector<HostId>& expired_hosts, MonotonicTime current_time) {
   std::vector<HostId> host_ids;
   for (const HostId host_id : expired_hosts) {
-    const std::optional<MonotonicTime>& time = view_.hosts.get_record(host_id).kernel_report_time;
-    if (time && current_time - *time < view_.get_host_timeout()) {
+    if (is_kernel_program_heard(host_id, current_time)) {
       hosts_without_agent_.insert(host_id);
     } else {
       host_ids.push_back(host_id);
@@ -124,8 +159,20 @@ std::vector<HostId> SilenceMonitor::exclude_forwarding_hosts(
   return host_ids;
 }
 
-std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
-    const std::function<bool(HostId)>& has_current_config, MonotonicTime current_time) {
+bool SilenceMonitor::is_kernel_program_heard(HostId host_id, MonotonicTime current_time) const {
+  const std::optional<MonotonicTime>& time = view_.hosts.get_record(host_id).kernel_report_time;
+  return time && current_time - *time < view_.get_host_timeout();
+}
+
+bool SilenceMonitor::may_release_blocks(HostId host_id, MonotonicTime current_time) const {
+  const Duration silence = get_silence(host_id, current_time);
+  if (silence >= view_.get_host_timeout() && !is_kernel_program_heard(host_id, current_time)) {
+    return false;
+  }
+  return silence < kAbandonmentDelay || has_current_config_(host_id);
+}
+
+std::vector<HostId> SilenceMonitor::take_hosts_to_echo(MonotonicTime current_time) {
   const Duration host_timeout = view_.get_host_timeout();
   if (current_time < echo_time_ + host_timeout / kEchoesPerHostTimeout) {
     return {};
@@ -139,7 +186,7 @@ std::vector<HostId> SilenceMonitor::take_hosts_to_echo(
     // Without the agent, only a fence stops the traffic of a withdrawn VM.
     if (agent_outage >= host_timeout / 3 && agent_outage < kMaxAgentOutage &&
         has_leased_block(state.get_leases(), host_id) &&
-        (has_current_config(host_id) || !has_lease_of_withdrawn_vm(state, host))) {
+        (has_current_config_(host_id) || !has_lease_of_withdrawn_vm(state, host))) {
       host_ids.push_back(host_id);
     }
   }
@@ -161,17 +208,21 @@ Duration SilenceMonitor::get_silence(HostId host_id, MonotonicTime current_time)
 
 std::optional<std::string> SilenceMonitor::check_border_coverage(MonotonicTime current_time) const {
   int silent_count = 0;
+  // A host of another zone does not depend on these borders to be heard.
+  int exempt_count = 0;
   for (const proto::Border& member : view_.get_member_borders()) {
     const BorderRecord* border = view_.borders.find_record(member.name());
     if (!view_.is_border_heard(member, current_time)) {
       ++silent_count;
+      exempt_count += silent_zones_.contains(member.zone()) ? 1 : 0;
     } else if (border == nullptr || border->has_liveness_gap(kMinGaplessPeriod, current_time) ||
                current_time - border->liveness_start_time < view_.get_host_timeout() / 2) {
       return fmt::format("{} is running and has not reported which hosts it hears", member.name());
     }
   }
   const int member_count = view_.get_member_borders().size();
-  if (silent_count > member_count / 3) {
+  if (silent_count - exempt_count > member_count / 3 ||
+      silent_count > count_skippable_borders(view_.get_state().get_border_membership())) {
     return fmt::format("{} of {} borders are silent", silent_count, member_count);
   }
   return std::nullopt;

@@ -88,8 +88,9 @@ struct ControllerStatus {
   Revision committed_revision;
   Revision durable_revision;
   Revision revealed_revision;
-  /// Empty if the controller has not been heard.
+  /// Both are empty if the controller has not been heard.
   std::string release;
+  std::string zone;
 };
 
 /// A feature that the log has not enabled: see state/features.h.
@@ -172,6 +173,11 @@ class ControlPlane {
   /// list stands for every border that is not a member, and ends a MembershipVerification (S4).
   virtual void confirm_borders_down(std::vector<std::string> borders, CommandCallback callback,
                                     AbandonmentCheck is_abandoned) = 0;
+  /// States that every machine of `zone` is powered off now (S8), which fences the leases of its
+  /// hosts. Fails with CONFLICT if one of them is heard. Until the fences are complete, it fails
+  /// with UNAVAILABLE, and must be repeated for as long as the statement holds.
+  virtual void confirm_zone_down(std::string zone, CommandCallback callback,
+                                 AbandonmentCheck is_abandoned) = 0;
   /// Must precede each restore, whose `backup` it turns into the state to install, and each forced
   /// cold start, for which `backup` is null. `is_current` comes from await_current_state. Returns
   /// whether the whole replaced history is known (S4).

@@ -19,6 +19,8 @@ struct ControllerOptions {
   std::vector<std::string> controller_names;
   /// Must be new for each process.
   std::uint64_t seed = 0;
+  /// Empty: none.
+  std::string zone;
   /// Whether ControllerOutput::run_fence_command may be called.
   bool has_fence_command = false;
   Duration permit_duration = kPermitDuration;

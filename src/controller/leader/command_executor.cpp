@@ -30,6 +30,12 @@ void set_drain_deadlines(proto::ApplyRequest& request, WallTime wall_time) {
 
 void execute_confirm_down(const proto::ConfirmDownRequest& request, Revoker& revoker,
                           MonotonicTime current_time, proto::CommandResult& result) {
+  if (!request.zone().empty()) {
+    if (auto error = revoker.confirm_zone_down(request.zone(), current_time)) {
+      *result.mutable_error() = std::move(*error);
+    }
+    return;
+  }
   const std::vector<std::string> names(request.borders().begin(), request.borders().end());
   if (const Status status = revoker.confirm_borders_down(names, current_time); !status) {
     *result.mutable_error() = make_apply_error(proto::ApplyError::CONFLICT, status.error().message);

@@ -63,7 +63,8 @@ void Leader::handle_commit(MonotonicTime current_time) {
   commands_.handle_commit(dependencies_.log.get_committed_revision());
   if (!revoker_) {
     revoker_ = std::make_unique<Revoker>(dependencies_.view, builder_, dependencies_.output,
-                                         dependencies_.random, dependencies_.options, current_time);
+                                         dependencies_.random, dependencies_.options,
+                                         dependencies_.has_current_config, current_time);
     dependencies_.output.log_event(fmt::format(
         "leading from revision {}", to_string(dependencies_.log.get_committed_revision())));
   }

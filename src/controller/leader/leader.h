@@ -30,6 +30,7 @@ class Leader {
     store::LogStore& store;
     ControllerOutput& output;
     Random& random;
+    ConfigCheck has_current_config;
   };
 
   explicit Leader(const Dependencies& dependencies);

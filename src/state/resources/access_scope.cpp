@@ -46,6 +46,7 @@ proto::Vm extract_placement(proto::Vm vm) {
   vm.clear_previous_attachment_id();
   vm.clear_announced_destination();
   vm.clear_allows_migration();
+  vm.clear_former_attachments();
   set_additional_prefixes(vm, list_additional_prefixes(vm));
   vm.set_next_hop(vm.next_hop() == 0 ? kDefaultNextHop.get_value() : vm.next_hop());
   return vm;

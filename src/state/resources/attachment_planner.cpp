@@ -17,6 +17,22 @@ void clear_migration_fields(proto::Vm& vm) {
   vm.clear_announced_destination();
   vm.clear_allows_migration();
   vm.clear_has_late_guest_id();
+  vm.clear_former_attachments();
+}
+
+/// Lets `vm` take over the blocks of `current`, and those that `current` has yet to take over.
+void record_former_attachment(proto::Vm& vm, const proto::Vm& current) {
+  constexpr int kMaxFormerAttachmentCount = 2;
+  if (vm.host_uid() != current.host_uid()) {
+    proto::FormerAttachment& former = *vm.add_former_attachments();
+    former.set_host_uid(current.host_uid());
+    former.set_attachment_id(current.attachment_id());
+  }
+  for (const proto::FormerAttachment& former : current.former_attachments()) {
+    if (vm.former_attachments_size() < kMaxFormerAttachmentCount) {
+      *vm.add_former_attachments() = former;
+    }
+  }
 }
 
 }  // namespace
@@ -37,6 +53,7 @@ void AttachmentPlanner::assign_attachment(proto::Vm& vm, const proto::Vm* curren
   vm.set_has_late_guest_id(!has_same_guest_id || current->has_late_guest_id());
   vm.set_previous_attachment_id(current->previous_attachment_id());
   vm.set_allows_migration(current->allows_migration());
+  *vm.mutable_former_attachments() = current->former_attachments();
   if (current->has_announced_destination()) {
     *vm.mutable_announced_destination() = current->announced_destination();
   }
@@ -45,6 +62,11 @@ void AttachmentPlanner::assign_attachment(proto::Vm& vm, const proto::Vm* curren
 void AttachmentPlanner::start_attachment(proto::Vm& vm, const proto::Vm& current,
                                          bool is_same_guest) {
   clear_migration_fields(vm);
+  // Without a `guest_id`, the interface identifies the guest, as it does after a host's reboot.
+  if (has_same_addresses(current, vm) &&
+      (is_same_guest || (current.guest_id().empty() && current.interface() == vm.interface()))) {
+    record_former_attachment(vm, current);
+  }
   const bool may_move = conditions_.moves != nullptr && is_same_guest &&
                         has_same_addresses(current, vm) && current.host_uid() != vm.host_uid();
   // The source may have sealed the VM for that move already.
