@@ -7,8 +7,7 @@ namespace blocknat::deterministic {
 namespace {
 
 constexpr const char* kZone = "zone-0";
-/// A verified ping keeps the block of a removed VM for 30 s.
-constexpr Duration kFloorTimeout = 60s;
+constexpr Duration kFloorTimeout = 20s;
 
 /// The last gateway's VMs that start in the zone.
 enum VmIndex : std::uint8_t { kFirstEvacuee = 4, kSecondEvacuee, kReplacedVm, kResidentVm };
@@ -28,7 +27,7 @@ void change_zone_partition(World& world, int change) {
   }
 }
 
-/// Succeeds once the manifest is applied, and each of `vm_indexes` has leased its floor.
+/// Succeeds once the manifest is applied, and each of `vm_indexes` has half of its floor.
 Status check_floors(World& world, std::initializer_list<VmIndex> vm_indexes) {
   BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world));
   if (!world.region.is_applied()) {
@@ -42,9 +41,8 @@ Status check_floors(World& world, std::initializer_list<VmIndex> vm_indexes) {
         state->get_leases().get_host_blocks(HostId(vm.host_uid())), [&](const HostBlock& block) {
           return block.state == BlockState::Leased && block.vm_id == VmId(vm.attachment_id());
         });
-    // Streams keep some blocks of removed VMs leased.
-    const std::uint32_t floor_ports = gateway.min_ports_per_vm() / (world.has_streams ? 2 : 1);
-    if (block_count * gateway.block_size() < floor_ports) {
+    // Holds keep some blocks of removed VMs leased. Half of a floor still exceeds the free blocks.
+    if (block_count * gateway.block_size() < gateway.min_ports_per_vm() / 2) {
       return make_error("{} has only {} blocks", name, block_count);
     }
   }

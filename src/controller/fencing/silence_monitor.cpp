@@ -79,31 +79,8 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
            !has_leased_block(view_.get_state().get_leases(), host_id);
   });
   update_silent_zones(current_time);
-  std::vector<HostId> expired_hosts;
-  std::size_t holder_count = 0;
-  std::size_t silent_count = 0;
-  std::size_t overdue_count = 0;
-  std::size_t exempt_count = 0;
-  for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
-    const HostId host_id(host.uid());
-    if (!has_leased_block(view_.get_state().get_leases(), host_id)) {
-      continue;
-    }
-    const Duration silence = get_silence(host_id, current_time);
-    if (silent_zones_.contains(host.zone())) {
-      exempt_count += silence >= host_timeout ? 1 : 0;
-      continue;
-    }
-    if (silence >= host_timeout) {
-      expired_hosts.push_back(host_id);
-    }
-    if (!hosts_without_agent_.contains(host_id)) {
-      ++holder_count;
-      // Hosts that fell silent together expire at slightly different times.
-      silent_count += silence >= host_timeout / 2 ? 1 : 0;
-      overdue_count += silence >= std::max(host_timeout / 2, kMaxReportInterval) ? 1 : 0;
-    }
-  }
+  auto [expired_hosts, holder_count, silent_count, overdue_count, exempt_count] =
+      survey_holders(current_time);
   // The hosts are not all heard at the moment when their network returns.
   if (is_mass_silence(overdue_count, holder_count)) {
     recovery_end_time_ = current_time + std::max(host_timeout, kMaxReportInterval);
@@ -123,6 +100,32 @@ std::vector<HostId> SilenceMonitor::find_hosts_to_revoke(MonotonicTime current_t
     alert_ = make_suspension_alert(exempt_count, "their whole zone is or was silent");
   }
   return exclude_forwarding_hosts(expired_hosts, current_time);
+}
+
+SilenceMonitor::HolderSurvey SilenceMonitor::survey_holders(MonotonicTime current_time) const {
+  const Duration host_timeout = view_.get_host_timeout();
+  HolderSurvey survey;
+  for (const proto::Host& host : view_.get_state().get_resources().get_hosts()) {
+    const HostId host_id(host.uid());
+    if (!has_leased_block(view_.get_state().get_leases(), host_id)) {
+      continue;
+    }
+    const Duration silence = get_silence(host_id, current_time);
+    if (silent_zones_.contains(host.zone())) {
+      survey.exempt_count += silence >= host_timeout ? 1 : 0;
+      continue;
+    }
+    if (silence >= host_timeout) {
+      survey.expired_hosts.push_back(host_id);
+    }
+    if (!hosts_without_agent_.contains(host_id)) {
+      ++survey.holder_count;
+      // Hosts that fell silent together expire at slightly different times.
+      survey.silent_count += silence >= host_timeout / 2 ? 1 : 0;
+      survey.overdue_count += silence >= std::max(host_timeout / 2, kMaxReportInterval) ? 1 : 0;
+    }
+  }
+  return survey;
 }
 
 void SilenceMonitor::update_silent_zones(MonotonicTime current_time) {

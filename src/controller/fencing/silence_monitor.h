@@ -45,6 +45,18 @@ class SilenceMonitor {
   const std::optional<Alert>& get_alert() const { return alert_; }
 
  private:
+  /// The lease holders outside `silent_zones_`.
+  struct HolderSurvey {
+    std::vector<HostId> expired_hosts;
+    std::size_t holder_count = 0;
+    /// Those silent for half of `host_timeout`, and of those the ones that cannot be running.
+    std::size_t silent_count = 0;
+    std::size_t overdue_count = 0;
+    /// The expired holders inside those zones.
+    std::size_t exempt_count = 0;
+  };
+
+  HolderSurvey survey_holders(MonotonicTime current_time) const;
   void update_silent_zones(MonotonicTime current_time);
   /// Adds the hosts whose kernel programs answer to `hosts_without_agent_`, and returns the others.
   std::vector<HostId> exclude_forwarding_hosts(const std::vector<HostId>& expired_hosts,
