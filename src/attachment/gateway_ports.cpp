@@ -136,11 +136,12 @@ Result<GatewayConnection> connect_port(const GatewayPorts::PortRequest& request,
     BLOCKNAT_RETURN_IF_ERROR(routes);
     BLOCKNAT_RETURN_IF_ERROR(check_routable(request.vm_address));
     connection.is_routed = true;
-    connection.has_zone = policy.may_track_connections();
     connection.guest_mac_address = request.guest_mac_address;
     connection.owns_forwarding = routes->owns_forwarding(vm_link);
     BLOCKNAT_RETURN_IF_ERROR(routes->ensure_routes(connection));
   }
+  connection.is_tracked =
+      (connection.is_routed || connection.calls_iptables) && policy.may_track_connections();
   return connection;
 }
 

@@ -126,6 +126,17 @@ constexpr std::string_view kZoneChains = R"(table ip {0} {{
 }}
 )";
 
+// The NAT drops a request whose source the host has masqueraded. A connection gets only its first
+// source translation, and no NAT chain can have a lower priority. With br_netfilter, the output
+// interface is the bridge, so only the frame's destination identifies a request.
+constexpr std::string_view kSourceChain = R"(table ip {0} {{
+  chain keep_source {{
+    type nat hook postrouting priority -199;
+    @ll,0,48 {{ {1} }} snat to ip saddr
+  }}
+}}
+)";
+
 // The host routes the ICMP errors and TCP resets that it generates by its main table, which may
 // lead to another guest or to the underlay. They carry no trace of the offending packet's
 // interface. An error that quotes a VM's address therefore passes only if the quoted addresses were
@@ -278,6 +289,14 @@ std::string format_zone_chains(const std::vector<GatewayConnection>& connections
   return fmt::format(kZoneChains, kIpTableName, reply_zones, request_zones);
 }
 
+std::string format_source_chain(const std::vector<GatewayConnection>& connections) {
+  std::string addresses;
+  for (const GatewayConnection& connection : connections) {
+    addresses += fmt::format("0x{:02x}, ", fmt::join(connection.gateway_mac_address, ""));
+  }
+  return fmt::format(kSourceChain, kIpTableName, addresses);
+}
+
 std::string format_error_chains(const std::vector<GatewayConnection>& connections) {
   std::map<Ipv4Address, unsigned> vm_counts;
   for (const GatewayConnection& connection : connections) {
@@ -370,13 +389,17 @@ GatewayRules format_gateway_rules(std::span<const GatewayConnection> connections
     tables += format_ip_table(routed);
     rules.chain_count += 4;
   }
-  if (std::ranges::any_of(routed, &GatewayConnection::has_zone)) {
+  if (std::ranges::any_of(routed, &GatewayConnection::is_tracked)) {
     tables += format_zone_chains(routed);
     rules.chain_count += 2;
   }
   if (!passing_ip_chains.empty()) {
     tables += format_error_chains(passing_ip_chains);
     rules.chain_count += 2;
+  }
+  if (std::ranges::any_of(passing_ip_chains, &GatewayConnection::is_tracked)) {
+    tables += format_source_chain(passing_ip_chains);
+    rules.chain_count += 1;
   }
   const std::string bridge_deletion = format_table_deletion("bridge", kLinkTableName);
   const std::string ip_deletion = format_table_deletion("ip", kIpTableName);

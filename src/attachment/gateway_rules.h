@@ -42,8 +42,8 @@ struct GatewayConnection {
   MacAddress guest_mac_address{};
   /// See GatewayRoutes::owns_forwarding.
   bool owns_forwarding = false;
-  /// The packets get their own zone of connection tracking, which that would otherwise turn on.
-  bool has_zone = false;
+  /// The rules for zones and source addresses would otherwise turn connection tracking on.
+  bool is_tracked = false;
 
   bool operator==(const GatewayConnection&) const = default;
 };

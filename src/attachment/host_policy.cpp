@@ -200,9 +200,23 @@ bool HostPolicy::calls_iptables(const Link& port) const {
   return bridge != nullptr && (bridges_call_iptables_ || bridge->calls_iptables);
 }
 
+const Result<ForwardingRules>& HostPolicy::query_forwarding_rules() const {
+  if (!forwarding_rules_) {
+    forwarding_rules_ = list_ip_rules().map([&](std::vector<IpRule> rules) {
+      std::erase_if(rules,
+                    [](const IpRule& rule) { return is_own_table(rule.family, rule.table_name); });
+      return ForwardingRules(ip_chains_, rules);
+    });
+  }
+  return *forwarding_rules_;
+}
+
 bool HostPolicy::may_track_connections() const {
-  return has_legacy_ip_rules_ ||
-         (forwarding_rules_ && (!*forwarding_rules_ || (*forwarding_rules_)->uses_conntrack()));
+  if (has_legacy_ip_rules_ || ip_chains_.empty()) {
+    return has_legacy_ip_rules_;
+  }
+  const Result<ForwardingRules>& rules = query_forwarding_rules();
+  return !rules || rules->uses_conntrack();
 }
 
 bool HostPolicy::has_forwarding_rules(const Link& link) const {
@@ -219,18 +233,11 @@ bool HostPolicy::has_forwarding_rules(const Link& link) const {
   if (ip_chains_.empty()) {
     return false;
   }
-  if (!forwarding_rules_) {
-    forwarding_rules_ = list_ip_rules().map([&](std::vector<IpRule> rules) {
-      std::erase_if(rules,
-                    [](const IpRule& rule) { return is_own_table(rule.family, rule.table_name); });
-      return ForwardingRules(ip_chains_, rules);
-    });
-  }
+  const Result<ForwardingRules>& rules = query_forwarding_rules();
   const std::string port_name = get_gateway_port_name(link.index);
   const Link* port = links_->find_by_name(port_name);
-  return !*forwarding_rules_ ||
-         (*forwarding_rules_)
-             ->may_concern({link.index, link.name}, {port != nullptr ? port->index : 0, port_name});
+  return !rules || rules->may_concern({link.index, link.name},
+                                      {port != nullptr ? port->index : 0, port_name});
 }
 
 }  // namespace blocknat::attachment

@@ -60,7 +60,7 @@ class HostPolicy {
   bool has_ifb_device() const { return has_ifb_device_; }
   /// Returns the number of chains in the agent's tables. See is_own_table.
   std::size_t get_own_chain_count() const { return own_chain_count_; }
-  /// Returns false only if the rules that query_interface has read track no connection.
+  /// Returns false only if the host's rules track no connection.
   bool may_track_connections() const;
   /// Returns whether `port` is on a bridge that passes its frames to the host's IPv4 chains.
   bool calls_iptables(const Link& port) const;
@@ -73,6 +73,8 @@ class HostPolicy {
   void add_chain(NetfilterChain chain);
   bool has_bridge_rules(const Link& port) const;
   bool has_forwarding_rules(const Link& link) const;
+  /// Reads them once.
+  const Result<ForwardingRules>& query_forwarding_rules() const;
 
   const LinkTable* links_;
   std::map<unsigned, std::vector<QueueingDiscipline>> disciplines_;
@@ -81,7 +83,7 @@ class HostPolicy {
   std::vector<NetfilterChain> device_chains_;
   /// Those of the ip and inet families that a forwarded packet passes.
   std::vector<NetfilterChain> ip_chains_;
-  /// Empty until an interface without a bridge needs it.
+  /// Empty until query_forwarding_rules is called.
   mutable std::optional<Result<ForwardingRules>> forwarding_rules_;
   /// Empty on a host without an IFB device.
   std::set<std::string> redirecting_tables_;

@@ -12,7 +12,7 @@ GatewayConnection make_connection(unsigned vm_interface_index) {
           .port_index = vm_interface_index + 100,
           .vm_address = Ipv4Address(10, 0, 0, 5),
           .is_routed = true,
-          .has_zone = true};
+          .is_tracked = true};
 }
 
 TEST(GatewayRulesTest, VmsWithOneAddressGetDifferentZones) {
