@@ -101,6 +101,10 @@ Status label_guest_device(std::string_view guest_id, const std::string& device_n
   return disarm_watch(*link, links);  // Another command may have removed its previous label.
 }
 
+Status unlabel_veth(const Link& veth, const std::string& label) {
+  return remove_label(veth, label, LinkTable());
+}
+
 Status reserve_device(const Link& link, std::string_view guest_id) {
   if (!find_only_guest(link).empty()) {
     return check_only_guest(link, guest_id);

@@ -22,6 +22,9 @@ std::vector<std::string> list_guest_labels(const Link& link);
 /// it returns, the guests that lost a label get no more replies, even from a stopped agent.
 Status label_guest_device(std::string_view guest_id, const std::string& device_name);
 
+/// Removes `label` from a veth. When it returns, that guest gets no more replies.
+Status unlabel_veth(const Link& veth, const std::string& label);
+
 /// Makes label_guest_device refuse every other guest for `link`, for as long as that exists. Fails
 /// if it is reserved for another guest.
 Status reserve_device(const Link& link, std::string_view guest_id);

@@ -1,0 +1,1 @@
+blocknat_add_library(cni DEPENDS blocknat_api_client blocknat_device blocknat_install)
