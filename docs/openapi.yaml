@@ -634,6 +634,20 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/hosts/{name}/migrate:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: migrateHost
+      summary: Declare all VMs of a host on another one, and move their flows there
+      parameters:
+        - {name: host, in: query, required: true, schema: {type: string}, description: The destination.}
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/vms/{name}/announce-migration:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
@@ -1235,6 +1249,7 @@ components:
               source: {type: string}
               destination: {type: string}
               phase: {type: string, enum: [announced, switched, cancelled, declared, transferred]}
+        failed_moves: {$ref: '#/components/schemas/FailedMoves'}
         stale: {type: boolean, description: 'The counters are from an earlier report because the host does not answer, or are 0 because no report has had them.'}
         last_refusal:
           type: object
@@ -1465,6 +1480,18 @@ components:
         affected_flows: {type: integer, description: 'In a dry run.'}
         synchronized: {type: boolean, description: 'With `wait`.'}
         pending_nodes: {type: array, items: {type: string}}
+        failed_moves: {$ref: '#/components/schemas/FailedMoves'}
+    FailedMoves:
+      type: array
+      description: Live migrations that did not move all flows. A change with `wait` has this field only if there are any.
+      items:
+        type: object
+        required: [vm, source, destination, reason]
+        properties:
+          vm: {type: string}
+          source: {type: string}
+          destination: {type: string}
+          reason: {type: string}
     Destination:
       type: object
       required: [vm, protocol, destination, ports]

@@ -52,6 +52,9 @@ byte newest_flow;
 byte peer_guest = NOBODY;
 byte stream_guest = NOBODY;
 bit has_foreign_packet;
+/* The stream began on an alias, and its block is not transferred yet. */
+bit is_stream_relayed;
+bit has_lost_destination;
 
 inline clear_record(host) {
   flow[host] = 0;
@@ -90,9 +93,10 @@ inline revoke_block() {
   lease = FREE;
 }
 
-/* A fault may lose a long hold before the log has it: see docs/promises.md. */
+/* A long hold is lost with the last host that has seen its stream: see docs/promises.md. */
 inline excuse_unlogged_hold() {
-  stream_guest = (logged_hold_owner == NOBODY -> NOBODY : stream_guest);
+  stream_guest = (logged_hold_owner == NOBODY && (!is_stream_relayed || has_lost_destination) ->
+                  NOBODY : stream_guest);
 }
 
 #define IS_FORWARDED(host) (forwarded_leases & (1 << (host)))
@@ -116,6 +120,12 @@ inline excuse_unlogged_hold() {
 #define HAS_FINAL_SLICE(host) (phase[host - 1] == SEALED || phase[host - 1] == OWNING)
 #else
 #define HAS_FINAL_SLICE(host) (phase[host - 1] == SEALED)
+#endif
+
+#ifdef WEAK_REUSE_BEFORE_DESTINATIONS_REPORT
+#define AWAITS_LONG_HOLDS false
+#else
+#define AWAITS_LONG_HOLDS (lease < HOST_COUNT - 1 && hold_owner[lease + 1] != NOBODY)
 #endif
 
 proctype agent(byte host) {
@@ -142,8 +152,15 @@ end:
        is_current[host] = phase[host] == OWNING }
   :: d_step { is_live[host] && HAS_PATH(host) && peer_guest == guest[host] && stream_guest == NOBODY ->
        stream_guest = guest[host];
+       is_stream_relayed = phase[host] == BORROWING && lease != host;
+#ifndef WEAK_IGNORE_RELAYED_STREAM
+       if
+       :: is_stream_relayed -> hold_owner[host - 1] = guest[host];
+       :: else;
+       fi;
+#endif
        hold_owner[host] = guest[host] }
-  :: d_step { hold_owner[host] != NOBODY && (lease == host || lease + 1 == host && move[host] != ENDED) ->
+  :: d_step { hold_owner[host] != NOBODY && (lease == host || lease + 1 == host) ->
        logged_hold_owner = hold_owner[host];
        hold_owner[host] = NOBODY }
   :: d_step { TRANSLATES(host) && guest[host] == 0 -> guest[host] = 1; end_flow_of_other_guest(host) }
@@ -174,6 +191,8 @@ end:
        phase[host] = STOPPED;
        clear_record(host) }
 #endif
+  :: d_step { phase[host] == STOPPED && lease == host && hold_owner[host] == NOBODY && !AWAITS_LONG_HOLDS ->
+       revoke_block() }
 #ifdef WEAK_FREE_SEALED_BLOCK
   :: d_step { phase[host] == STOPPED && lease == host && host == 0 -> excuse_unlogged_hold(); lease = FREE }
 #endif
@@ -191,6 +210,13 @@ end:
 #endif
        phase[host] = OWNING }
   :: d_step { phase[host] == BORROWING && move[host] == ENDED -> phase[host] = STOPPED; clear_record(host) }
+  /* It dies, or is silent for so long that the leader stops waiting for its long holds. */
+  :: d_step { lease + 1 == host && (phase[host] == BORROWING || phase[host] == STOPPED) ->
+       phase[host] = STOPPED;
+       move[host] = ENDED;
+       clear_record(host);
+       hold_owner[host] = NOBODY;
+       has_lost_destination = true }
   od;
 }
 
@@ -204,6 +230,7 @@ inline transfer_block(host) {
   move[host] == DECLARED && HAS_REPORTED(host) && lease == host - 1 ->
   move[host] = TRANSFERRED;
   lease = host;
+  is_stream_relayed = false;
   forwarded_leases = forwarded_leases | (1 << host);
 #ifdef WEAK_TRANSFER_WITHOUT_REPORT
   is_current[host] = true;
@@ -220,7 +247,7 @@ end:
   :: d_step { transfer_block(2) }
   :: d_step { move[1] != ENDED -> move[1] = ENDED }
   :: d_step { move[2] != ENDED -> move[2] = ENDED }
-  :: d_step { lease < FREE -> excuse_unlogged_hold(); revoke_block() }
+  :: d_step { lease < FREE && !AWAITS_LONG_HOLDS -> excuse_unlogged_hold(); revoke_block() }
   :: d_step { lease == FREE -> lease = FOREIGN }
   :: d_step { lease == FOREIGN && logged_hold_owner == NOBODY ->
        assert(peer_guest == NOBODY);

@@ -347,8 +347,9 @@ void AgentDaemon::listen_for_peers() {
       apply_core_changes();
     }
   };
+  const auto is_expected = [this](const std::string& sender) { return core_->has_peer(sender); };
   if (const Status status =
-          peer_sessions_.listen(configuration_.credentials.front(), handle_message);
+          peer_sessions_.listen(configuration_.credentials.front(), is_expected, handle_message);
       !status) {
     spdlog::error("migrations will end their VMs' flows: {}", status.error().message);
   }

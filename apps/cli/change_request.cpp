@@ -50,6 +50,22 @@ void print_changes(const json::value& result, bool is_dry_run) {
   }
 }
 
+/// `failures` is `failed_moves` of a response.
+std::string describe_failed_moves(const json::array& failures) {
+  constexpr std::size_t kMaxPrintedFailures = 20;
+  std::string text;
+  for (const json::value& failure :
+       std::span(failures.data(), std::min(failures.size(), kMaxPrintedFailures))) {
+    text += fmt::format("\n  vm {} from {} to {}: {}", format_field(failure, "/vm"),
+                        format_field(failure, "/source"), format_field(failure, "/destination"),
+                        format_field(failure, "/reason"));
+  }
+  if (failures.size() > kMaxPrintedFailures) {
+    text += fmt::format("\n  ... and {} more", failures.size() - kMaxPrintedFailures);
+  }
+  return text;
+}
+
 }  // namespace
 
 std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command) {
@@ -101,6 +117,10 @@ Status submit_change(api::ApiClient& client, ChangeRequest request, const Change
   if (format_field(result, "/synchronized") == "no") {
     return make_error("the change is committed, but after {} these nodes have not applied it: {}",
                       change.timeout, format_field(result, "/pending_nodes"));
+  }
+  if (const json::value* failures = result.as_object().if_contains("failed_moves")) {
+    return make_error("the change is committed, but flows did not move:{}",
+                      describe_failed_moves(failures->as_array()));
   }
   return {};
 }

@@ -53,6 +53,7 @@ void add_change_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_commands(CLI::App& app, const GlobalOptions& options);
 void add_maintenance_commands(CLI::App& app, const GlobalOptions& options);
 void add_attach_command(CLI::App& app, const GlobalOptions& options);
+/// Requires the group `host` of add_maintenance_commands.
 void add_reload_command(CLI::App& app, const GlobalOptions& options);
 void add_troubleshooting_commands(CLI::App& app, const GlobalOptions& options);
 void add_usage_command(CLI::App& app, const GlobalOptions& options);

@@ -17,7 +17,7 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 | Hold credit is lost | The transfer counts all earlier time as loss. | `SilenceOnTheSourceDoesNotCountTowardAHold` |
 | Aliases are not probed | Nothing expires on an alias. | `SilenceOnAnAliasEndsNoHold`, `ProbationStopsOnAnAlias...` |
 | Records changed their meaning | The wire record has ages, and a former guest's record raises `unswept_epoch_count`. | `FlowRecordTest`, `ImportedRecordOfAFormerGuest...` |
-| Identifications of shared blocks | Only a block with one owner is sealed. | `SharedBlockIsNotSealed` |
+| Identifications of shared blocks | An alias has only the VM's slice. | `SharedBlockMigrationTest` |
 | Roles and waits | A hypervisor cannot move a suspended VM, and `--wait` waits for the move's source. | `OnlyAnOrchestratorMigratesASuspendedVm`, `test_source_relays_and_is_awaited...` |
 
 ## Choices
@@ -26,7 +26,7 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 | --- | --- | --- |
 | Where the guest is checked | In the destination's VM, apart from the move, which proceeds without a guest. A mismatch is an ordinary change of the guest, with resets and foreign holds. | Withholding the transfer until the guest is heard. `--wait` would wait for a boot, and a host between two moves never has a guest. |
 | The source's loss totals | Not sent. Holds last up to one hold longer. | Sending them. The relay's losses are unknown anyway. |
-| Flows on a slice | They end. | Relaying them, as 967fd65 did. The source could not be powered off, and after a failed move the slice could not be revoked without its neighbors. |
+| Flows on a slice | The move stays on its aliases until they end, or until the block can follow all of its owners. A slice is sealed only by a declaration, so no failure has to revoke it. | Ending them, as at first. Routing by slice, which changes every border table, fence and lease for the few gateways with more VMs than blocks. Taking the block along, which makes the neighbors depend on another host. |
 | A source that is not connected | No move, so an evacuation is as fast as before. | A move that times out after half of `host_timeout`. |
 | Moves on a border | The record carries both versions of the VM. | Deriving moves from the change set, which needs the VM table that borders keep encoded. |
 | An announced VM on its destination | Derived from the move. | In `HostConfig.vms`, where an earlier agent would attach it. |
@@ -56,7 +56,4 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - When 2,000 VMs move at once, over 1% of new connections repeat their first packet. The cause is not confirmed: probably a transfer takes longer than
   `kMaxTransferWait`, and packets that are then relayed reach a source whose lease has ended.
 - Evaluating a VM's ports when it is unfrozen may slow such an evacuation: 400 VMs on two busy cores took 588 ms (550-611) with it and 465 ms (427-515) without.
-- The fuzzer sends only one slice, and no `CopyStatus`.
 - The hook finds no VM that is named `NAME.HOST`.
-- A stream's long hold is lost if an announced move fails before its declaration, and the destination reports the hold while the source still has the block.
-- If a move fails while its source is alive, the source sends no resets: it has withdrawn the sealed leases first.

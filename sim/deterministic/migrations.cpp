@@ -275,4 +275,52 @@ void Migrations::run_strict_phase() {
   }
 }
 
+void Migrations::run_failed_move_phase() {
+  const proto::Vm vm = world_.draw_element(world_.region.get_manifest().vms());
+  HostNode& source = find_node(world_.hosts, vm.host());
+  HostNode& destination = draw_destination(vm);
+  world_.workload.exempt_guest(vm.interface(), Duration::max());
+  announce_migration(vm, destination);
+  switch_guest(vm.interface(), destination);
+  run_for(world_, 300ms);
+  const bool loses_source = world_.random.draw_bool(0.5);
+  HostNode& lost_host = loses_source ? source : destination;
+  // Neither host reports the stream at once.
+  for (const HostNode* host : {&source, &destination}) {
+    isolate_from_controllers(world_, *host, 1);
+  }
+  const std::uint32_t flow_id = world_.workload.open_datagram_flow(vm);
+  run_for(world_, 100ms);
+  const std::optional<TaggedPacket> reply = world_.workload.make_reply(flow_id);
+  for (int index = 0; reply && index < 3; ++index) {
+    world_.internet.route_packet(*reply);
+    run_for(world_, 50ms);
+  }
+  const LeaseId lease_id =
+      reply ? world_.lease_checker.find_lease(source.get_name(), reply->destination) : LeaseId();
+  lost_host.kill(/*is_power_loss=*/true);
+  isolate_from_controllers(world_, lost_host, -1);
+  world_.scheduler.schedule(100ms, [&lost_host] { lost_host.start(); });
+  world_.scheduler.schedule(loses_source ? 2 * kReuseDelay : 500ms,
+                            [this, host = loses_source ? &destination : &source] {
+                              isolate_from_controllers(world_, *host, -1);
+                            });
+  if (!reply) {
+    return;
+  }
+  world_.count_event("streams of a failed move");
+  run_until(world_, "lost_long_hold", kMoveTimeout, [&]() -> Status {
+    BLOCKNAT_ASSIGN_OR_RETURN(state, get_committed_state(world_));
+    if (state->get_long_holds().get_holds().contains_any_port(reply->destination, 1)) {
+      return {};
+    }
+    const HostId source_id(state->get_resources().get_hosts().find_by_name(vm.host())->uid());
+    if (state->get_leases().find_host_block(source_id, lease_id) == nullptr) {
+      world_.report_violation("lost_long_hold: lease {} has ended without that of stream {}",
+                              lease_id.get_value(), flow_id);
+    }
+    return make_error("the log lacks that of stream {}", flow_id);
+  });
+}
+
 }  // namespace blocknat::deterministic

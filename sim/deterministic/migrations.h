@@ -20,6 +20,9 @@ class Migrations {
   void start_migration();
   /// Migrates VMs in a healthy region, beside one fault that a move must tolerate. No flow may end.
   void run_strict_phase();
+  /// Starts a stream after the switch of an announced move, one of whose hosts then loses its
+  /// power. The log must get the long hold before the block gets another lease.
+  void run_failed_move_phase();
 
  private:
   /// Returns the manifest's VM with `interface`, or null if it has been replaced.

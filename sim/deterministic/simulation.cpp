@@ -229,6 +229,7 @@ RunResult run_simulation(std::uint64_t seed, const RunOptions& options) {
   has_recovered = true;
   if (world.result.violation.empty() && world.has_migrations) {
     world.migrations.run_strict_phase();
+    world.migrations.run_failed_move_phase();
   } else if (world.result.violation.empty() && world.random.draw_bool(0.25)) {
     run_old_disk_phase(world);
   } else if (world.result.violation.empty() && world.random.draw_bool(0.4)) {

@@ -65,6 +65,22 @@ void Workload::open_lasting_connections(const proto::Vm& vm, std::size_t count,
   }
 }
 
+std::uint32_t Workload::open_datagram_flow(const proto::Vm& vm) {
+  open_flow(vm, IpProtocol::Udp, 0s);
+  return flows_.back().id;
+}
+
+std::optional<TaggedPacket> Workload::make_reply(std::uint32_t flow_id) const {
+  const Flow& flow = flows_.at(flow_id - 1);
+  if (flow.reply_time < flow.start_time) {
+    return std::nullopt;
+  }
+  return TaggedPacket{.protocol = flow.protocol,
+                      .source = {kServerAddress, kServerPort},
+                      .destination = flow.public_endpoint,
+                      .flow_id = flow.id};
+}
+
 void Workload::replace_guest(const std::string& interface) {
   guests_.at(interface).address = ++last_guest_address_;
   for (Flow* flow : vm_flows_[interface]) {

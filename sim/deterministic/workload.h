@@ -31,6 +31,10 @@ class Workload {
   /// Opens connections that stay open.
   void open_lasting_connections(const proto::Vm& vm, std::size_t count,
                                 IpProtocol protocol = IpProtocol::Tcp);
+  /// Returns the ID of a new UDP flow with one request.
+  std::uint32_t open_datagram_flow(const proto::Vm& vm);
+  /// Returns a further reply to such a flow, or nothing until its VM has received the first.
+  std::optional<TaggedPacket> make_reply(std::uint32_t flow_id) const;
 
   void add_guest(const std::string& interface, HostNode& host) {
     guests_[interface] = {.address = ++last_guest_address_, .hosts = {&host}};

@@ -52,6 +52,14 @@ void AgentCore::handle_update(HostIndex host_index, const proto::AgentUpdate& up
   finish_event(current_time);
 }
 
+bool AgentCore::has_peer(std::string_view name) const {
+  return std::ranges::any_of(hosts_, [&](const auto& host) {
+    return std::ranges::any_of(
+        host->get_view().get_config().moves(),
+        [&](const proto::HostMove& move) { return move.peer().name() == name; });
+  });
+}
+
 void AgentCore::handle_peer_message(std::string_view sender, proto::MigrationMessage message,
                                     MonotonicTime current_time) {
   begin_event(current_time);

@@ -84,6 +84,8 @@ class AgentCore {
   /// Reports that kernel programs have forwarded packets, so that their borders are probed.
   void handle_kernel_traffic(HostIndex host_index, MonotonicTime current_time);
 
+  /// Returns whether the log has a move between a host of this process and the host `name`.
+  bool has_peer(std::string_view name) const;
   /// `sender` is the name in the certificate of an agent.
   void handle_peer_message(std::string_view sender, proto::MigrationMessage message,
                            MonotonicTime current_time);

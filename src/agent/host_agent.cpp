@@ -131,6 +131,7 @@ void HostAgent::handle_timeout(MonotonicTime current_time) {
   if (current_time >= translator_.get_next_deadline()) {
     translator_.handle_timeout(current_time);
   }
+  migrator_.check_long_holds();
   if (current_time >= scheduler_.get_heartbeat_deadline()) {
     start_heartbeat(current_time);
   }
@@ -168,7 +169,7 @@ bool HostAgent::divert_generated_packet(LeaseId lease_id, std::span<const std::u
     return true;
   }
   // A reset could pass a lagging border, and end a flow that has moved.
-  return migrator_.is_lease_relayed(lease_id);
+  return migrator_.is_packet_relayed(lease_id, packet);
 }
 
 void HostAgent::send_to_border(LeaseId lease_id, std::span<const std::uint8_t> packet) {
@@ -193,7 +194,7 @@ void HostAgent::send_to_vm(PortHandle port, std::span<const std::uint8_t> packet
 
 void HostAgent::record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) {
   if (const proto::Vm* vm = vms_.find_declaration(flow.vm_id);
-      vm != nullptr && !migrator_.is_lease_relayed(flow.lease_id)) {
+      vm != nullptr && !migrator_.is_port_relayed(flow.lease_id, flow.public_endpoint.port)) {
     services_.environment.record_flow_event(event, flow, *vm);
   }
 }

@@ -220,6 +220,7 @@ void BorderCore::reconcile(MonotonicTime current_time) {
   update_condition(current_time);
   update_witnesses(current_time);
   publish_view(current_time);
+  update_resets(current_time);
   // Peers must not report the member as heard for another machine's gossip. Without a controller,
   // the state that names the other address may be outdated.
   if (!is_member_at_other_address() || !has_controller(current_time)) {
@@ -329,9 +330,22 @@ void BorderCore::update_permit(MonotonicTime current_time) {
   permit_.renew(witnesses_.get_attestation_time(get_state(), /*requires_contact=*/false));
   permit_.renew_from_peers(get_state(), config_.name, gossip_.get_peers(), current_time);
   const std::uint64_t previous_token = permit_.get_store_token();
-  permit_.renew_from_store(replica_.get_revision(), current_time);
+  permit_.renew_from_store(replica_.get_revision(), reset_batch_time_, current_time);
   if (permit_.get_store_token() != previous_token) {
     next_report_time_ = kImmediately;
+  }
+}
+
+void BorderCore::update_resets(MonotonicTime current_time) {
+  // Bounds the quorum reads that they cause.
+  constexpr Duration kMinBatchInterval = 200ms;
+  ResetQueue& resets = shared_state_.get_resets();
+  if (reset_batch_time_ && permit_.get_store_read_time() > *reset_batch_time_) {
+    resets.confirm_batch();
+    reset_batch_time_.reset();
+    next_reset_batch_time_ = current_time + kMinBatchInterval;
+  } else if (!reset_batch_time_ && current_time >= next_reset_batch_time_ && resets.start_batch()) {
+    reset_batch_time_ = current_time;
   }
 }
 

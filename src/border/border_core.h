@@ -100,6 +100,8 @@ class BorderCore {
   bool is_member_at_other_address() const;
   void update_catch_up(MonotonicTime current_time);
   void update_permit(MonotonicTime current_time);
+  /// See ResetQueue. Call it after publish_view.
+  void update_resets(MonotonicTime current_time);
   void update_witnesses(MonotonicTime current_time);
   void update_condition(MonotonicTime current_time);
   BorderCondition evaluate_condition(MonotonicTime current_time) const;
@@ -128,6 +130,9 @@ class BorderCore {
   ControllerTracker controllers_;
   WitnessTracker witnesses_;
   Permit permit_;
+  /// When the batch of ResetQueue that awaits a quorum read was started.
+  std::optional<MonotonicTime> reset_batch_time_;
+  MonotonicTime next_reset_batch_time_;
 
   /// The newest revision in any agent's probe.
   Revision agent_revision_;

@@ -148,6 +148,21 @@ Duration ClusterState::get_quarantine_duration(BlockKey key) const {
   return ends_early ? blocks.reuse_delay : blocks.quarantine;
 }
 
+bool ClusterState::is_attached(HostId host_id, VmId vm_id) const {
+  const auto has_id = [&](const proto::Vm* vm) { return VmId(vm->attachment_id()) == vm_id; };
+  return std::ranges::any_of(resources_.list_vms(resources_.get_host_vm_uids(host_id.get_value())),
+                             has_id) ||
+         std::ranges::any_of(moves_.list_host_moves(host_id), [&](const proto::Move* move) {
+           return has_id(&move->source()) || has_id(&move->destination());
+         });
+}
+
+bool ClusterState::awaits_long_holds(BlockKey key) const {
+  const Block& block = *leases_.find_block(key);
+  const LeaseOwners owners = leases_.get_owners(block);
+  return moves_.awaits_long_holds(block.host_id, {owners.data(), owners.size()});
+}
+
 void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change_set,
                                           StateChanges& changes) {
   if (change_set.request_id() != 0 && scope_ == StateScope::Full) {

@@ -113,6 +113,10 @@ class ClusterState {
   const LongHoldLedger& get_long_holds() const { return long_holds_; }
   /// Empty in StateScope::Border.
   const MoveTable& get_moves() const { return moves_; }
+  /// Returns whether `vm_id` is a VM of the host, or an end of one of its moves.
+  bool is_attached(HostId host_id, VmId vm_id) const;
+  /// See MoveTable::awaits_long_holds. The block `key` exists.
+  bool awaits_long_holds(BlockKey key) const;
   /// Members carry their current declaration. A member that is no longer declared is drained.
   const proto::BorderMembership& get_border_membership() const { return border_membership_; }
   const proto::Border* find_member_border(std::string_view name) const;

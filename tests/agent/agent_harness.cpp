@@ -210,7 +210,8 @@ void AgentHarness::send_datagrams(std::span<const Datagram> datagrams) {
         const Endpoint source{
             Ipv4Address(view_header<Ipv4Header>(packet).source.get()),
             view_header<UdpHeader>(packet + sizeof(Ipv4Header)).source_port.get()};
-        tunneled_packets.push_back({datagram.peer, frame.get_lease_id(), source});
+        tunneled_packets.push_back({datagram.peer, frame.get_lease_id(), source,
+                                    Bytes(packet, packet + frame.get_packet().size())});
       }
     }
   }

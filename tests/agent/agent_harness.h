@@ -32,6 +32,7 @@ struct TunneledPacket {
   Endpoint border;
   LeaseId lease_id;
   Endpoint public_endpoint;
+  Bytes bytes;
 };
 
 /// Runs an AgentCore of one host in virtual time, between a scripted controller, borders that

@@ -17,13 +17,15 @@ class MovingHarness : public AgentHarness {
     router_next_hops = {get_border_endpoint(1)};
   }
 
-  /// Commits the announced move.
-  void announce_move(bool is_source) {
+  /// Commits the announced move. A destination needs `source_leases`.
+  void announce_move(bool is_source,
+                     const google::protobuf::RepeatedPtrField<proto::Lease>& source_leases = {}) {
     proto::HostConfig& config = *committed.mutable_config();
     proto::HostMove& host_move = *config.add_moves();
     host_move.mutable_peer()->set_name("peer");
     host_move.mutable_peer()->set_uid(kHostId.get_value());
     set_underlay(*host_move.mutable_peer(), kPeerEndpoint);
+    *host_move.mutable_source_leases() = source_leases;
     proto::Move& move = *host_move.mutable_move();
     *move.mutable_source() = *move.mutable_destination() = config.vms(0);
     move.mutable_destination()->set_attachment_id(kMovedVmId.get_value());

@@ -348,17 +348,56 @@ TEST_F(ForwarderTest, AnswersAPeerOfARevokedBlockOncePerSecond) {
   EXPECT_EQ(parsed.destination.address, kServer.address);
 }
 
-TEST_F(ForwarderTest, DoesNotAnswerTcpToARevokedBlock) {
-  log_.fence_block(kBlock);
-  publish_log();
+class RevokedBlockResetTest : public ForwarderTest {
+ protected:
+  RevokedBlockResetTest() {
+    log_.fence_block(kBlock);
+    publish_log();
+  }
 
-  for (const std::uint8_t flags : {kTcpSyn, kTcpAck}) {
+  void send_segment(std::uint8_t flags, std::uint16_t server_port = kServer.port) {
     Bytes segment(sizeof(Ipv4Header) + sizeof(TcpHeader));
-    build_tcp_packet(segment, {.source = kServer, .destination = kPublicEndpoint, .flags = flags});
+    build_tcp_packet(segment, {.source = {kServer.address, server_port},
+                               .destination = kPublicEndpoint,
+                               .acknowledgment = 77,
+                               .flags = flags});
     send_inbound(segment);
   }
 
-  EXPECT_EQ(get_drop_count(DropReason::RevokedBlock), 2U);
+  void confirm_resets() {
+    shared_state_.get_resets().confirm_batch();
+    forwarder_.handle_timeout(time_);
+  }
+};
+
+TEST_F(RevokedBlockResetTest, AnswersAConnectionOnlyAfterALaterQuorumRead) {
+  send_segment(kTcpSyn, 1);
+  send_segment(kTcpRst | kTcpAck, 2);
+  send_segment(kTcpAck, 3);
+  forwarder_.handle_timeout(time_);
+  EXPECT_EQ(get_drop_count(DropReason::RevokedBlock), 3U);
+  EXPECT_THAT(uplink_.packets, IsEmpty());
+  ASSERT_TRUE(shared_state_.get_resets().start_batch());
+  send_segment(kTcpAck, 4);
+
+  confirm_resets();
+
+  ASSERT_EQ(uplink_.packets.size(), 1U);
+  const auto& tcp = view_header<TcpHeader>(uplink_.packets[0].data() + sizeof(Ipv4Header));
+  EXPECT_EQ(tcp.flags, kTcpRst);
+  EXPECT_EQ(tcp.destination_port.get(), 3);
+  EXPECT_EQ(tcp.sequence.get(), 77U);
+}
+
+TEST_F(RevokedBlockResetTest, DoesNotAnswerIfThatReadShowsTheNextLease) {
+  send_segment(kTcpAck);
+  ASSERT_TRUE(shared_state_.get_resets().start_batch());
+  log_.free_block(kBlock);
+  log_.grant_blocks(HostId(2), {kBlock});
+  publish_log();
+
+  confirm_resets();
+
   EXPECT_THAT(uplink_.packets, IsEmpty());
 }
 

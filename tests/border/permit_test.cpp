@@ -28,6 +28,23 @@ TEST_F(PermitTest, OnePeerOrTwoWitnessesRenewIt) {
   EXPECT_TRUE(borders[0].is_mirror_forwarding);
 }
 
+TEST_F(PermitTest, ResetsWaitUntilTheBorderHasTheHeadOfALaterQuorumRead) {
+  ResetQueue& resets = get_core(0).get_shared_state().get_resets();
+  resets.add_reset({});
+  run_for(1s);
+  log.grant_blocks(HostId(2), {{kPublicAddress, 2048}});
+  proto::BorderUpdate update;
+  update.set_permit_token(borders[0].last_report.permit_token());
+  *update.mutable_permit_head() = to_proto(log.get_state().get_revision());
+  ASSERT_NE(update.permit_token(), 0);
+
+  ASSERT_TRUE(get_core(0).handle_update(update, time));
+  EXPECT_TRUE(resets.take_confirmed_resets().empty());
+  ASSERT_TRUE(get_core(0).handle_update(log.make_update(/*sequence=*/0), time));
+
+  EXPECT_EQ(resets.take_confirmed_resets().size(), 1U);
+}
+
 TEST_F(PermitTest, ExpiresWithoutAQuorumAndReturnsWithOne) {
   running_witness_count = 1;
   borders[0].reaches_peers = false;

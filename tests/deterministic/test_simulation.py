@@ -89,6 +89,10 @@ MIGRATION_MUTATIONS = {
         ("src/agent/migration/migrator_guests.cpp", r"return nat::VmMode::Sealed;", "return nat::VmMode::Normal;")]),
     "final_pass": ("broken_flow", [
         ("src/agent/migration/table_exporter.cpp", r"digest != digests_\[slot\]", "digests_[slot] == 0")]),
+    "relayed_stream": ("lost_long_hold", [
+        ("src/agent/migration/relayed_flows.cpp", r"translator_\.hold_stream\(.*\);", "")]),
+    "failed_move_wait": ("lost_long_hold", [
+        ("src/controller/fencing/revoker.cpp", r"state\.awaits_long_holds\(key\)", "false")]),
     "sealed_block": ("misdelivered|early_reuse|early_grant", [
         ("src/agent/migration/migrator.cpp", r"lease\.set_needs_revocation\(.*\);", "")]),
 }
@@ -159,7 +163,7 @@ def test_seeds_keep_the_invariants_and_the_flows_through_migrations():
     assert result.returncode == 0, result.stdout + result.stderr
     for event in ["cancelled migrations", "connections that must survive a migration", "transferred blocks",
                   "migrations without a controller", "other guests during a migration", "resumed migrations",
-                  "returns to a sealed source", "second moves"]:
+                  "returns to a sealed source", "second moves", "streams of a failed move"]:
         assert f"{event}: " in result.stdout
 
 

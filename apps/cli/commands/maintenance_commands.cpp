@@ -121,6 +121,13 @@ void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
                     "vms");
   add_migration_commands(vm, options);
 
+  CLI::App& migrate =
+      *app.add_subcommand("host", "Maintain hypervisors and their agents")
+           ->require_subcommand(1)
+           ->add_subcommand("migrate", "Run `vm migrate` for all VMs of the host, in one change");
+  auto& migration_parameters = bind_verb_command(migrate, options, "hosts");
+  migrate.add_option("--to", migration_parameters["host"], "The destination")->required();
+
   CLI::App& address =
       *app.add_subcommand("address", "Retire public addresses")->require_subcommand(1);
   CLI::App& drain = *address.add_subcommand(

@@ -46,7 +46,7 @@ Result<json::value> reload_host(api::ApiClient& client, const std::string& host_
 
 void add_reload_command(CLI::App& app, const GlobalOptions& options) {
   auto host_names = std::make_shared<std::vector<std::string>>();
-  CLI::App& group = *app.add_subcommand("host", "Maintain agents")->require_subcommand(1);
+  CLI::App& group = *app.get_subcommand("host");
   CLI::App& command = *group.add_subcommand(
       "reload", "Switch agents to their installed program and options, keeping every flow");
   command.add_option("host", *host_names, "Reloaded in order, up to the first failure")->required();

@@ -5,10 +5,13 @@
 A host rebooted, and its VM got its revoked block back under a new lease, which a paused border missed. That border resumed, replayed the revocation, and
 attracted replies before it had replayed the grant. It answered one of them with a reset, as it did for any revoked block, and an established connection ended (P4).
 
-**Fix.** A border no longer answers TCP to a revoked block. Grants stop waiting for a border after 200 ms of lag, so no border can know that a
-block is still revoked. Sequence numbers protect the next holder without that reset.
+**First fix.** A border no longer answered TCP to a revoked block. Grants stop waiting for a border after 200 ms of lag, so no border can know that a
+block is still revoked. A dead host's servers then got no reset (N441).
 
-**Cost.** A server's connections to a dead host end by its own timeout. UDP and ICMP still get an unreachable, because a stream that continues costs
-the next holder a tuple; a lagging border can thus send one to the peer of a new flow.
+**Fix.** A border cannot know the present, but it can learn the past. It queues the reset, requests a quorum read, and sends the reset only if the block is still
+revoked in a table that has that read's head. The segment arrived before the read, so its connection's lease has ended.
 
-**Test.** `ForwarderTest.DoesNotAnswerTcpToARevokedBlock`, which fails without the fix.
+**Cost.** A reset takes up to 0.4 s, and none is sent without a controller. Each border requests at most five reads a second. UDP and ICMP still get an
+unreachable at once, because a stream that continues costs the next holder a tuple; a lagging border can thus send one to the peer of a new flow.
+
+**Tests.** `RevokedBlockResetTest`, and `PermitTest.ResetsWaitUntilTheBorderHasTheHeadOfALaterQuorumRead`.

@@ -148,21 +148,21 @@ inline bool may_have_stream(Flow& flow, bool is_ending, uint32_t time_ms) {
            static_cast<int32_t>(control.time_ms - get_start_time_ms(flow)) >=
                static_cast<int32_t>(kMinSustainedTickCount << kTickShift);
   }
+  const bool is_active = control.get_age_ms(time_ms) <= static_cast<int32_t>(kMaxReplyDelayMs);
+  const bool is_long = control.time_ms - get_start_time_ms(flow) >= kMinLongFlowMs;
   if (is_quic(key, control.flags)) {
-    return (control.flags & kTickMask) == kTickMask;
+    return (control.flags & kTickMask) == kTickMask || (is_ending && is_active && is_long);
   }
   if ((control.flags & kTickMask) < kMinSustainedTickCount) {
     return false;
   }
-  const bool is_active = control.get_age_ms(time_ms) <= static_cast<int32_t>(kMaxReplyDelayMs);
   const bool awaits_packet = (control.flags & kIsLastPacketInbound) == 0;
   if (!is_active || is_ending) {
     return awaits_packet || is_active;
   }
   // The last packet of a live UDP flow counts at once, so that its hold outlasts the host. A ping
   // and a young flow to port 443, which are frequent, first get the time for a reply.
-  return awaits_packet && key.protocol == IpProtocol::Udp &&
-         (!has_quic_port(key) || control.time_ms - get_start_time_ms(flow) >= kMinLongFlowMs);
+  return awaits_packet && key.protocol == IpProtocol::Udp && (!has_quic_port(key) || is_long);
 }
 
 }  // namespace blocknat::flow

@@ -1,8 +1,10 @@
 #include "agent/migration/arrival.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "agent/migration/lease_alias.h"
 #include "agent/nat/vm.h"
-#include "state/long_hold_ledger.h"
+#include "state/resources/underlay.h"
 
 namespace blocknat::migration {
 namespace {
@@ -12,30 +14,15 @@ constexpr Duration kCreationPollInterval = 500us;
 constexpr Duration kIdleHeartbeatInterval = 1s;
 /// A commit normally takes a few milliseconds. Without one, the packets go through the source.
 constexpr Duration kMaxTransferWait = 40ms;
+/// The source may learn of a grant before this host does.
+constexpr Duration kMaxLeaseWait = 500ms;
+/// Keeps the search for flows on shared blocks below about a hundredth of a CPU.
+constexpr Duration kSearchIntervalPerBucket = 20us;
 
 bool overlaps_lease(const proto::SealedLease& sealed, const nat::LeaseConfig& lease) {
   return lease.address.get_value() == sealed.address() &&
          lease.first_port < sealed.first_port() + sealed.port_count() &&
          sealed.first_port() < std::uint32_t{lease.first_port} + lease.port_count;
-}
-
-/// Returns the long holds of `slice`, restricted to the ports of its leases.
-std::vector<LongHold> decode_sealed_holds(const proto::FlowSlice& slice) {
-  std::map<Endpoint, std::uint64_t> port_bits_by_group;
-  for (const proto::SealedLease& lease : slice.leases()) {
-    const Endpoint first = get_first_endpoint(lease);
-    for (std::uint32_t offset = 0; offset < lease.port_count(); offset += LongHold::kGroupSize) {
-      const Endpoint endpoint{first.address, static_cast<std::uint16_t>(first.port + offset)};
-      port_bits_by_group[LongHold::get_group_endpoint(endpoint)] |=
-          LongHold::make_port_bits(first.port, lease.port_count());
-    }
-  }
-  std::vector<LongHold> holds = decode_valid_holds(slice.long_holds());
-  for (LongHold& hold : holds) {
-    hold.port_bits &= port_bits_by_group[hold.group_endpoint];
-  }
-  std::erase_if(holds, [](const LongHold& hold) { return hold.port_bits == 0; });
-  return holds;
 }
 
 }  // namespace
@@ -74,6 +61,8 @@ void Arrival::update_move(const proto::HostMove& move, MonotonicTime current_tim
   *state_.mutable_peer() = move.peer();
   vm_name_ = move.move().destination().name();
   source_vm_id_ = move.move().source().attachment_id();
+  source_leases_ = SourceLeases(move);
+  is_connected_ = move.move().is_connected();
   is_transferred_ = move.move().transfer_sequence() != 0;
   if (std::exchange(is_declared_, move.move().is_declared()) != is_declared_) {
     unanswered_count_ = local_guest_address_ != 0 ? unanswered_count_ : 0;
@@ -145,6 +134,9 @@ void Arrival::handle_timeout(MonotonicTime current_time) {
     work_time_ = current_time + nat::kSliceInterval;
     rebind_slice(current_time);
   }
+  if (state_.phase() == State::BORROWING && needs_shared_blocks_ && current_time >= search_time_) {
+    search_shared_blocks(current_time);
+  }
   if (state_.phase() == State::BORROWING && is_declared_ && !transfer_deadline_) {
     transfer_deadline_ = current_time + kMaxTransferWait;
     services_.host.request_report();
@@ -184,7 +176,70 @@ std::optional<proto::MoveReport::State> Arrival::get_report_state() const {
   if (state_.phase() == State::SETTLING) {
     return proto::MoveReport::SETTLED;
   }
+  if (!is_declared_ && !is_connected_ && has_applied_slice()) {
+    return proto::MoveReport::CONNECTED;
+  }
   return std::nullopt;
+}
+
+bool Arrival::has_request() const {
+  // Shared blocks may wait for hours, for which the periodic reports suffice.
+  const std::optional<proto::MoveReport::State> state = get_report_state();
+  return state &&
+         (state != proto::MoveReport::RECEIVED || !needs_shared_blocks_ || awaits_transfer_);
+}
+
+void Arrival::fill_report(proto::AgentReport& report) const {
+  const std::optional<proto::MoveReport::State> state = get_report_state();
+  if (!state) {
+    return;
+  }
+  proto::MoveReport& move = *report.add_moves();
+  move.set_move_id(state_.move_id());
+  move.set_state(*state);
+  move.set_failure(state_.failure());
+  move.set_needs_shared_blocks(needs_shared_blocks_);
+  for (const proto::SealedLease& lease : state_.leases()) {
+    move.add_lease_ids(lease.lease_id());
+  }
+}
+
+void Arrival::search_shared_blocks(MonotonicTime current_time) {
+  boost::unordered_flat_set<LeaseId> aliases;
+  for (const proto::SealedLease& sealed : state_.leases()) {
+    if (sealed.is_shared()) {
+      aliases.insert(get_alias(sealed));
+    }
+  }
+  // Those aliases are draining, so none gets a flow later.
+  const nat::Vm* vm = services_.translator.find_vm(get_vm_id());
+  needs_shared_blocks_ =
+      vm != nullptr && !aliases.empty() &&
+      !vm->visit_flows([&](const nat::FlowInfo& flow) { return !aliases.contains(flow.lease_id); });
+  if (!needs_shared_blocks_) {
+    services_.host.request_report();
+  } else if (is_source_lost()) {
+    abandon_shared_blocks("the source does not answer");
+  } else {
+    search_time_ = current_time + kHeartbeatInterval +
+                   kSearchIntervalPerBucket * vm->get_tables().get_total_bucket_count();
+  }
+}
+
+void Arrival::abandon_shared_blocks(std::string_view reason) {
+  if (state_.phase() == State::BORROWING && !is_transferred_ &&
+      std::exchange(needs_shared_blocks_, false)) {
+    record_failure(fmt::format("its flows on a shared block cannot wait: {}", reason));
+    services_.host.request_report();
+  }
+}
+
+void Arrival::record_failure(std::string reason) {
+  if (is_due()) {
+    services_.host.log_event(fmt::format("vm={} loses its flows on the move from host={}: {}",
+                                         vm_name_, get_peer().name(), reason));
+  }
+  state_.set_failure(std::move(reason));
 }
 
 bool Arrival::is_source_lost() const {
@@ -241,8 +296,9 @@ void Arrival::handle_heartbeat(MonotonicTime current_time) {
   if (++unanswered_count_ == kMaxUnansweredCount + 1) {
     update_aliases(current_time);
   }
-  if (receiver_ && is_source_lost() && is_due()) {
-    fail_move("the source does not answer");
+  if (receiver_ && is_source_lost() && (is_due() || !(is_connected_ || has_applied_slice()))) {
+    fail_move(fmt::format("the source does not answer over TCP on {}",
+                          to_string(get_underlay(get_peer()))));
   }
 }
 
@@ -251,6 +307,14 @@ void Arrival::apply_next_slice(MonotonicTime current_time) {
   if (vm == nullptr || !receiver_) {
     fail_move("the VM is not attached");
     return;
+  }
+  if (source_leases_.may_lack_lease(receiver_->get_next_slice())) {
+    lease_deadline_ = lease_deadline_.value_or(current_time + kMaxLeaseWait);
+    if (current_time < *lease_deadline_) {
+      // A new view ends the wait.
+      work_time_ = *lease_deadline_;
+      return;
+    }
   }
   Result<std::optional<proto::FlowSlice>> result = receiver_->apply_slice(*vm, services_.counters);
   if (!result) {
@@ -264,6 +328,8 @@ void Arrival::apply_next_slice(MonotonicTime current_time) {
   }
   if (slice->is_final()) {
     accept_final_slice(*vm, *slice, current_time);
+  } else if (slice->sequence() == 1 && get_report_state()) {
+    services_.host.request_report();
   }
   send_status();
 }
@@ -282,16 +348,23 @@ void Arrival::accept_final_slice(const nat::Vm& vm, proto::FlowSlice& slice,
   }
   for (const proto::SealedLease& sealed : slice.leases()) {
     const auto [first, last] = own_leases.equal_range(Ipv4Address(sealed.address()));
-    if (std::none_of(first, last,
-                     [&](const auto& entry) { return overlaps_lease(sealed, entry.second); })) {
+    if (source_leases_.contains_lease(sealed) && std::none_of(first, last, [&](const auto& entry) {
+          return overlaps_lease(sealed, entry.second);
+        })) {
       *state_.add_leases() = sealed;
+    } else if (state_.failure().empty()) {
+      record_failure(fmt::format("the source names lease_id={}, which the log has not given it",
+                                 sealed.lease_id()));
     }
+  }
+  if (const std::size_t lost_count = receiver_->get_lost_count(); lost_count != 0) {
+    record_failure(fmt::format("{} records do not fit the destination's table", lost_count));
   }
   nat::LongHoldTable& long_holds = translator.get_long_holds();
   long_holds.set_successor(nat::make_hold_owner(source_vm_id_, slice.guest_generation()),
                            nat::get_hold_owner(vm.get_tables().get_state()));
   // The transfer of their blocks reports them.
-  translator.import_long_holds(decode_sealed_holds(slice), current_time);
+  translator.import_long_holds(source_leases_.decode_holds(slice, state_.leases()), current_time);
   state_.set_guest_address(slice.guest_address());
   enter_phase(State::BORROWING);
   add_aliases(current_time);
@@ -310,11 +383,8 @@ void Arrival::enter_phase(State::Phase phase) {
 }
 
 void Arrival::fail_move(std::string_view reason) {
-  if (is_due()) {
-    ++services_.counters.failed_moves;
-    services_.host.log_event(fmt::format("vm={} loses its flows on the move from host={}: {}",
-                                         vm_name_, get_peer().name(), reason));
-  }
+  services_.counters.failed_moves += is_due() ? 1 : 0;
+  record_failure(std::string(reason));
   enter_phase(State::FAILED);
 }
 
@@ -340,7 +410,7 @@ void Arrival::update_aliases(MonotonicTime current_time) {
     return;
   }
   for (const proto::SealedLease& sealed : state_.leases()) {
-    const bool is_draining = sealed.is_draining() || is_source_silent();
+    const bool is_draining = sealed.is_draining() || sealed.is_shared() || is_source_silent();
     services_.translator.add_lease(
         {.id = get_alias(sealed),
          .gateway_id = vm->get_gateway_id(),
@@ -363,10 +433,11 @@ void Arrival::withdraw_aliases(MonotonicTime current_time) {
 
 void Arrival::find_transferred_leases() {
   for (const auto& [lease_id, lease] : services_.view.get_leases()) {
-    if (lease.vm_ids_size() != 1 || lease.vm_ids(0) != state_.move_id()) {
+    const auto ports = find_owned_ports(lease, state_.move_id());
+    if (!ports) {
       continue;
     }
-    if (const auto alias = aliases_by_block_.extract(get_first_endpoint(lease))) {
+    if (const auto alias = aliases_by_block_.extract(ports->first)) {
       ranges_.at(alias.mapped()).lease_id = lease_id.get_value();
     }
   }

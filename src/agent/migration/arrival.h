@@ -4,6 +4,7 @@
 
 #include "agent/migration/relay_retention.h"
 #include "agent/migration/slice_receiver.h"
+#include "agent/migration/source_leases.h"
 
 namespace blocknat::migration {
 
@@ -38,8 +39,10 @@ class Arrival {
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
   nat::VmMode get_vm_mode() const;
-  /// Returns nothing if the leader has nothing to do.
-  std::optional<proto::MoveReport::State> get_report_state() const;
+  bool has_request() const;
+  void fill_report(proto::AgentReport& report) const;
+  /// Lets the leader transfer the VM's own blocks without its shared ones, whose flows then end.
+  void abandon_shared_blocks(std::string_view reason);
 
   /// Returns the lease that `alias` stands for now, or nothing if it is not an alias of this move.
   std::optional<LeaseId> resolve_alias(LeaseId alias) const;
@@ -65,6 +68,12 @@ class Arrival {
   bool is_source_lost() const;
   /// Returns whether the move is declared, or the owner of its flows runs on this host.
   bool is_due() const;
+  bool has_applied_slice() const { return !receiver_ || receiver_->get_sequence() != 0; }
+  /// Returns nothing if the leader has nothing to do.
+  std::optional<proto::MoveReport::State> get_report_state() const;
+  /// Updates `needs_shared_blocks_`.
+  void search_shared_blocks(MonotonicTime current_time);
+  void record_failure(std::string reason);
 
   void send_status();
   void handle_heartbeat(MonotonicTime current_time);
@@ -85,6 +94,10 @@ class Arrival {
   State state_;
   std::string vm_name_;
   std::uint64_t source_vm_id_ = 0;
+  SourceLeases source_leases_;
+  /// Until then, a final slice waits for `source_leases_` to have its leases.
+  std::optional<MonotonicTime> lease_deadline_;
+  bool is_connected_ = false;
   bool is_declared_ = false;
   bool is_transferred_ = false;
   std::uint64_t local_guest_address_ = 0;
@@ -100,6 +113,9 @@ class Arrival {
   /// leases, so packets wait for it briefly.
   std::optional<MonotonicTime> transfer_deadline_;
   bool awaits_transfer_ = false;
+  /// See MoveReport.needs_shared_blocks.
+  bool needs_shared_blocks_ = true;
+  MonotonicTime search_time_;
   std::optional<TableRebinder> rebinder_;
   /// By alias. The lease ID is the alias itself, until the block is transferred.
   TableRebinder::Leases ranges_;

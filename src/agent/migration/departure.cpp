@@ -25,12 +25,14 @@ Duration compute_pass_interval(std::size_t record_count, Duration period) {
                     kMinPassInterval, kMaxPassInterval);
 }
 
-proto::SealedLease describe_lease(const nat::Lease& lease, const MigrationHost& host) {
+proto::SealedLease describe_lease(const nat::OwnedRange& range, const MigrationHost& host) {
+  const nat::Lease& lease = *range.lease;
   proto::SealedLease sealed;
   sealed.set_lease_id(lease.config.id.get_value());
   sealed.set_address(lease.config.address.get_value());
-  sealed.set_first_port(lease.config.first_port);
-  sealed.set_port_count(lease.config.port_count);
+  sealed.set_first_port(range.ports.first);
+  sealed.set_port_count(range.ports.count);
+  sealed.set_is_shared(lease.config.vm_ids.size() > 1);
   sealed.set_is_draining(!lease.is_active());
   sealed.set_probation_ms(to_milliseconds(lease.probation));
   if (lease.is_in_probation()) {
@@ -46,6 +48,7 @@ proto::SealedLease describe_lease(const nat::Lease& lease, const MigrationHost& 
 Departure::Departure(Services& services, State state, MonotonicTime current_time)
     : services_(services),
       state_(std::move(state)),
+      relayed_flows_(services.translator, get_vm_id()),
       export_time_(current_time),
       pass_end_time_(current_time),
       heartbeat_time_(current_time) {
@@ -56,6 +59,7 @@ void Departure::update_move(const proto::HostMove& move, bool is_vm_sealed) {
   *state_.mutable_peer() = move.peer();
   is_declared_ = move.move().is_declared();
   is_switched_ = move.move().is_switched();
+  is_transferred_ = move.move().transfer_sequence() != 0;
   source_generation_ = move.move().source().generation();
   if (std::exchange(is_cancelled_, move.move().is_cancelled())) {
     arrived_guest_address_ = 0;
@@ -74,7 +78,15 @@ bool Departure::should_seal() const {
   const bool has_guest_arrived =
       arrived_guest_address_ != 0 &&
       (arrived_guest_address_ == state_.guest_address() || state_.guest_address() == 0);
-  return (is_declared_ || has_guest_arrived) && !is_sealed_ && !is_blocked_ && !has_ended();
+  return !is_sealed_ && !is_blocked_ && !has_ended() &&
+         (is_declared_ || (has_guest_arrived && !has_shared_block()));
+}
+
+bool Departure::has_shared_block() const {
+  const nat::Vm* vm = services_.translator.find_vm(get_vm_id());
+  return vm != nullptr && std::ranges::any_of(vm->get_ports().get_ranges(), [](const auto& entry) {
+           return entry.second.lease->config.vm_ids.size() > 1;
+         });
 }
 
 void Departure::end_move(MonotonicTime current_time) {
@@ -82,7 +94,9 @@ void Departure::end_move(MonotonicTime current_time) {
   exporter_.reset();
   unacknowledged_slices_.clear();
   for (const proto::SealedLease& lease : state_.leases()) {
-    services_.host.withdraw_lease(LeaseId(lease.lease_id()), current_time);
+    if (!lease.is_shared()) {
+      services_.host.withdraw_lease(LeaseId(lease.lease_id()), current_time);
+    }
   }
   // The flows of a block that was not transferred have ended on both hosts.
   auto& leases = *state_.mutable_leases();
@@ -121,11 +135,10 @@ void Departure::seal_vm(MonotonicTime current_time) {
   if (nat::Vm* vm = services_.translator.find_vm(get_vm_id())) {
     vm->set_mode(nat::VmMode::Sealed);
     for (const LeaseId lease_id : vm->get_ports().list_lease_ids()) {
-      // A block that the VM shares stays on this host, and the flows on it end.
-      if (const nat::Lease& lease = *vm->get_ports().get_range(lease_id).lease;
-          lease.config.state != nat::LeaseState::Withdrawn && lease.config.vm_ids.size() == 1 &&
+      if (const nat::OwnedRange& range = vm->get_ports().get_range(lease_id);
+          range.lease->config.state != nat::LeaseState::Withdrawn &&
           !nat::is_lease_alias(lease_id)) {
-        *state_.add_leases() = describe_lease(lease, services_.host);
+        *state_.add_leases() = describe_lease(range, services_.host);
       }
     }
   }
@@ -270,9 +283,14 @@ bool Departure::export_long_holds(proto::FlowSlice& slice, MonotonicTime current
   if (!unsent_holds_) {
     LongHoldMessages& holds = unsent_holds_.emplace();
     // A hold that the table lacks yet still has its record.
-    for (const proto::SealedLease& lease : state_.leases()) {
+    for (const proto::SealedLease& sealed : state_.leases()) {
+      // A shared block is transferred with the slices of its deleted owners.
+      const nat::Lease* lease = services_.translator.find_lease(LeaseId(sealed.lease_id()));
+      const bool is_block = sealed.is_shared() && lease != nullptr;
       services_.translator.get_long_holds().get_holds().visit_holds(
-          get_first_endpoint(lease), lease.port_count(), [&](const LongHold& hold) {
+          is_block ? Endpoint{lease->config.address, lease->config.first_port}
+                   : get_first_endpoint(sealed),
+          is_block ? lease->config.port_count : sealed.port_count(), [&](const LongHold& hold) {
             append_long_hold(hold, current_time.time_since_epoch(), holds);
           });
     }
@@ -293,22 +311,26 @@ proto::MigrationMessage Departure::make_message() const {
 
 void Departure::relay_inbound(LeaseId lease_id, std::span<const std::uint8_t> packet) {
   ++services_.counters.relayed_packets;
+  if (!is_transferred_ && !has_ended()) {
+    relayed_flows_.track_packet<flow::Direction::Inbound>(lease_id, packet);
+  }
   services_.send_frame(state_.peer(),
                        make_lease_alias(VmId(state_.move_id()), lease_id.get_value()), packet);
 }
 
-bool Departure::relay_outbound(LeaseId alias, std::span<const std::uint8_t> packet) {
+std::optional<LeaseId> Departure::resolve_alias(LeaseId alias) const {
   const auto entry = lease_ids_by_alias_.find(alias);
-  if (entry == lease_ids_by_alias_.end()) {
-    return false;
-  }
+  return entry != lease_ids_by_alias_.end() ? std::optional(entry->second) : std::nullopt;
+}
+
+void Departure::relay_outbound(LeaseId lease_id, std::span<const std::uint8_t> packet) {
   // The lease must not be used after it was fenced or given up (S6, S7).
-  const nat::Lease* lease = services_.translator.find_lease(entry->second);
+  const nat::Lease* lease = services_.translator.find_lease(lease_id);
   if (!has_ended() && lease != nullptr && lease->config.state != nat::LeaseState::Withdrawn) {
     ++services_.counters.relayed_packets;
-    services_.send_to_border(entry->second, packet);
+    relayed_flows_.track_packet<flow::Direction::Outbound>(lease_id, packet);
+    services_.send_to_border(lease_id, packet);
   }
-  return true;
 }
 
 }  // namespace blocknat::migration

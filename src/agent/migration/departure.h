@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "agent/migration/relay_retention.h"
+#include "agent/migration/relayed_flows.h"
 #include "agent/migration/services.h"
 #include "agent/migration/table_exporter.h"
 #include "state/long_hold_ledger.h"
@@ -21,13 +22,16 @@ class Departure {
 
   /// If another move is the reason for `is_vm_sealed`, this one must not copy the flows too (P2).
   void update_move(const proto::HostMove& move, bool is_vm_sealed);
-  /// The log no longer has the move. If it is sealed, this gives up the leases that were not
-  /// transferred. The caller then ends the VM's flows.
+  /// The log no longer has the move. If it is sealed, this gives up the VM's own leases that were
+  /// not transferred. The caller then ends the VM's flows, first with end_relayed_flows.
   void end_move(MonotonicTime current_time);
+  void end_relayed_flows() { relayed_flows_.end_flows(services_.view); }
   void handle_status(const proto::CopyStatus& status, MonotonicTime current_time);
 
   /// Sets the address of the guest that owns the VM's flows. A seal fixes it.
   void set_guest_address(std::uint64_t address);
+  /// A VM with a shared block waits for the declaration. It could otherwise stay on this host after
+  /// a failure, and its slice cannot be revoked without those of its neighbors.
   bool should_seal() const;
   /// Freezes the VM. The caller saves a checkpoint before the next handle_timeout.
   void seal_vm(MonotonicTime current_time);
@@ -43,10 +47,11 @@ class Departure {
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
 
-  /// `lease_id` is one of the sealed leases.
+  /// Returns the sealed lease that `alias` stands for.
+  std::optional<LeaseId> resolve_alias(LeaseId alias) const;
+  /// `packet` is on the VM's ports of the sealed lease `lease_id`.
   void relay_inbound(LeaseId lease_id, std::span<const std::uint8_t> packet);
-  /// Returns false if `alias` does not stand for one of them.
-  bool relay_outbound(LeaseId alias, std::span<const std::uint8_t> packet);
+  void relay_outbound(LeaseId lease_id, std::span<const std::uint8_t> packet);
 
   const State& get_state() const { return state_; }
   VmId get_vm_id() const { return VmId(state_.vm_id()); }
@@ -67,14 +72,17 @@ class Departure {
   void export_slice(MonotonicTime current_time);
   proto::MigrationMessage make_message() const;
   bool can_export() const;
+  bool has_shared_block() const;
 
   Services& services_;
   State state_;
+  RelayedFlows relayed_flows_;
   /// The sealed leases.
   boost::unordered_flat_map<LeaseId, LeaseId> lease_ids_by_alias_;
   std::uint64_t source_generation_ = 0;
   bool is_declared_ = false;
   bool is_switched_ = false;
+  bool is_transferred_ = false;
   bool is_cancelled_ = false;
   /// The move neither copies nor seals.
   bool is_blocked_ = false;

@@ -10,20 +10,27 @@ namespace blocknat::migration {
 void Migrator::apply_view(bool is_registered, MonotonicTime current_time) {
   std::erase_if(sealed_lease_ids_,
                 [&](LeaseId lease_id) { return !services_.view.get_leases().contains(lease_id); });
-  std::set<VmId> move_ids;
-  if (is_registered) {
-    for (const proto::HostMove& move : services_.view.get_config().moves()) {
-      move_ids.insert(get_move_id(move.move()));
-    }
-  }
-  end_moves(move_ids, current_time);
+  const std::set<VmId> move_ids = is_registered ? list_move_ids() : std::set<VmId>();
+  end_departures(move_ids, current_time);
+  end_arrivals(move_ids, current_time);
   if (is_registered) {
     start_moves(current_time);
   }
   update_vms(current_time);
+  const auto& failed_ids = services_.view.get_config().failed_move_ids();
+  failed_arrivals_.set_move_ids(
+      std::span(failed_ids.data(), is_registered ? failed_ids.size() : 0));
 }
 
-void Migrator::end_moves(const std::set<VmId>& current_ids, MonotonicTime current_time) {
+std::set<VmId> Migrator::list_move_ids() const {
+  std::set<VmId> move_ids;
+  for (const proto::HostMove& move : services_.view.get_config().moves()) {
+    move_ids.insert(get_move_id(move.move()));
+  }
+  return move_ids;
+}
+
+void Migrator::end_departures(const std::set<VmId>& current_ids, MonotonicTime current_time) {
   bool has_ended_move = false;
   for (auto& [move_id, departure] : departures_) {
     if (departure.has_ended() || current_ids.contains(move_id)) {
@@ -33,11 +40,24 @@ void Migrator::end_moves(const std::set<VmId>& current_ids, MonotonicTime curren
     departure.end_move(current_time);
     if (departure.is_sealed()) {
       index_relayed_leases();
+      departure.end_relayed_flows();
       // The VM may still be declared here, and a seal is final.
-      services_.vms.reset_vm(departure.get_vm_id(), current_time);
+      if (std::ranges::any_of(agent::list_host_vms(services_.view.get_config()),
+                              [vm_id = departure.get_vm_id()](const agent::HostVm& host_vm) {
+                                return VmId(host_vm.vm->attachment_id()) == vm_id;
+                              })) {
+        services_.vms.reset_vm(departure.get_vm_id(), current_time);
+      }
       vms_.erase(departure.get_vm_id());
     }
   }
+  if (has_ended_move) {
+    services_.host.save_checkpoint();
+  }
+}
+
+void Migrator::end_arrivals(const std::set<VmId>& current_ids, MonotonicTime current_time) {
+  bool has_ended_move = false;
   for (auto& [move_id, arrival] : arrivals_) {
     if (!arrival.has_ended() && !current_ids.contains(move_id)) {
       has_ended_move = true;
@@ -142,7 +162,8 @@ void Migrator::index_relayed_leases() {
   relayed_leases_.clear();
   for (const auto& [move_id, departure] : departures_) {
     for (const proto::SealedLease& lease : departure.get_state().leases()) {
-      relayed_leases_[LeaseId(lease.lease_id())] = move_id;
+      relayed_leases_[LeaseId(lease.lease_id())].push_back(
+          {move_id, lease.first_port(), lease.port_count(), lease.is_shared()});
     }
   }
 }
@@ -155,10 +176,13 @@ void Migrator::seal_vms(MonotonicTime current_time) {
       continue;
     }
     departure.set_guest_address(get_flow_owner(vm_id));
+    if (!departure.should_seal() || find_sealing_departure(vm_id) != nullptr) {
+      continue;
+    }
     // A host passes on only the blocks that the log has given it.
-    const Arrival* const arrival = find_arrival(vm_id);
-    if (!departure.should_seal() || (arrival != nullptr && arrival->is_in_transit()) ||
-        find_sealing_departure(vm_id) != nullptr) {
+    if (Arrival* const arrival = find_arrival(vm_id);
+        arrival != nullptr && arrival->is_in_transit()) {
+      arrival->abandon_shared_blocks("the VM moves again");
       continue;
     }
     departure.seal_vm(current_time);
@@ -188,10 +212,12 @@ MonotonicTime Migrator::get_next_deadline() const {
 }
 
 bool Migrator::has_request() const {
-  const auto has_report = [](const auto& entry) {
-    return entry.second.get_report_state().has_value();
-  };
-  return std::ranges::any_of(arrivals_, has_report) || std::ranges::any_of(departures_, has_report);
+  return std::ranges::any_of(arrivals_,
+                             [](const auto& entry) { return entry.second.has_request(); }) ||
+         std::ranges::any_of(
+             departures_,
+             [](const auto& entry) { return entry.second.get_report_state().has_value(); }) ||
+         !failed_arrivals_.list_reported_moves().empty();
 }
 
 void Migrator::fill_report(proto::AgentReport& report) const {
@@ -207,14 +233,12 @@ void Migrator::fill_report(proto::AgentReport& report) const {
     }
   }
   for (const auto& [move_id, arrival] : arrivals_) {
-    if (const auto state = arrival.get_report_state()) {
-      proto::MoveReport& move = *report.add_moves();
-      move.set_move_id(move_id.get_value());
-      move.set_state(*state);
-      for (const proto::SealedLease& lease : arrival.get_state().leases()) {
-        move.add_lease_ids(lease.lease_id());
-      }
-    }
+    arrival.fill_report(report);
+  }
+  for (const VmId move_id : failed_arrivals_.list_reported_moves()) {
+    proto::MoveReport& move = *report.add_moves();
+    move.set_move_id(move_id.get_value());
+    move.set_state(proto::MoveReport::LONG_HOLDS_REPORTED);
   }
 }
 

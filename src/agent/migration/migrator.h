@@ -6,6 +6,7 @@
 
 #include "agent/migration/arrival.h"
 #include "agent/migration/departure.h"
+#include "agent/migration/failed_arrivals.h"
 #include "agent/migration/packet_queue.h"
 
 namespace blocknat::migration {
@@ -18,7 +19,8 @@ class Migrator {
   Migrator(const Migrator&) = delete;
   Migrator& operator=(const Migrator&) = delete;
 
-  /// Call it before the VmReconciler gets a new view, which closes the ports of departed VMs.
+  /// Call it before the VmReconciler gets a new view, which closes the ports of departed VMs, and
+  /// ends the flows of those whose moves have ended.
   void prepare_view(MonotonicTime current_time);
   /// Call it after the translator has the VMs and the leases of that view. A host that is not
   /// registered takes part in no move.
@@ -42,12 +44,17 @@ class Migrator {
                          MonotonicTime current_time);
   /// Sends a packet that was translated under `alias`.
   void send_to_source(LeaseId alias, std::span<const std::uint8_t> packet);
-  /// Returns true if the lease's flows belong to another host, so that this one must neither reset
-  /// nor log them.
-  bool is_lease_relayed(LeaseId lease_id) const { return relayed_leases_.contains(lease_id); }
+  /// Both return true if the flows on a public port, or on that of an outbound `packet`, belong to
+  /// another host, so that this one must neither reset nor log them.
+  bool is_port_relayed(LeaseId lease_id, std::uint16_t port) const {
+    return find_relaying_move(lease_id, port).is_valid();
+  }
+  bool is_packet_relayed(LeaseId lease_id, std::span<const std::uint8_t> packet) const;
 
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const;
+  /// Call it after the translator's handle_timeout.
+  void check_long_holds() { failed_arrivals_.check_long_holds(); }
 
   bool has_request() const;
   /// Sets `moves` of `report`, and marks those of its `released_leases` that were sealed.
@@ -83,12 +90,22 @@ class Migrator {
     bool is_seeking_guest = false;
   };
 
+  /// The ports that a departure has sealed in one lease.
+  struct RelayedRange {
+    VmId move_id;
+    std::uint32_t first_port = 0;
+    std::uint32_t port_count = 0;
+    bool is_shared = false;
+  };
+
   // migrator.cpp
   Arrival* find_arrival(VmId vm_id);
   /// Returns the move that has sealed the VM and has not ended, or null.
   Departure* find_sealing_departure(VmId vm_id);
   bool is_copying(VmId vm_id) const;
-  void end_moves(const std::set<VmId>& current_ids, MonotonicTime current_time);
+  std::set<VmId> list_move_ids() const;
+  void end_departures(const std::set<VmId>& current_ids, MonotonicTime current_time);
+  void end_arrivals(const std::set<VmId>& current_ids, MonotonicTime current_time);
   void start_moves(MonotonicTime current_time);
   void erase_expired_moves(MonotonicTime current_time);
   void index_relayed_leases();
@@ -106,6 +123,11 @@ class Migrator {
   void update_vms(MonotonicTime current_time);
 
   // migrator_packets.cpp
+  /// Returns the ID of the departure that has sealed the port, or an invalid one. An unknown `port`
+  /// is in no slice.
+  VmId find_relaying_move(LeaseId lease_id, std::optional<std::uint16_t> port) const;
+  /// Returns false if a VM of this host may need the packet.
+  bool relay_inbound(LeaseId lease_id, std::span<const std::uint8_t> packet);
   void queue_packet(VmId vm_id, LeaseId lease_id, std::span<const std::uint8_t> packet,
                     MonotonicTime current_time);
   void discard_excess_packets(VmId vm_id, PacketQueue& queue, MonotonicTime current_time);
@@ -119,8 +141,10 @@ class Migrator {
   std::map<VmId, Departure> departures_;
   std::map<VmId, Arrival> arrivals_;
   std::map<VmId, MovingVm> vms_;
-  /// The move IDs of the leases of `departures_`.
-  boost::unordered_flat_map<LeaseId, VmId> relayed_leases_;
+  FailedArrivals failed_arrivals_{services_};
+  /// The leases of `departures_`.
+  boost::unordered_flat_map<LeaseId, boost::container::small_vector<RelayedRange, 1>>
+      relayed_leases_;
   /// The leases of the view that were ever sealed.
   std::set<LeaseId> sealed_lease_ids_;
   /// Between import_state and resume_arrivals.

@@ -27,6 +27,8 @@ void Migrator::start_absence(VmId vm_id, std::uint64_t guest_address, bool is_ex
 }
 
 void Migrator::prepare_view(MonotonicTime current_time) {
+  // Until then, the resets for the servers of flows that were not transferred would be withheld.
+  end_departures(list_move_ids(), current_time);
   bool has_new_absence = false;
   for (const VmId vm_id : services_.vms.list_closing_ports(services_.view.get_config())) {
     nat::Vm* const vm = services_.translator.find_vm(vm_id);

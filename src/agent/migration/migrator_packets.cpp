@@ -10,13 +10,33 @@ namespace {
 
 constexpr std::size_t kReplayedPacketsPerSlice = 1024;
 
-/// Returns the public endpoint of an inbound packet, if the packet shows it.
-std::optional<Endpoint> find_public_endpoint(std::span<const std::uint8_t> packet) {
+/// Returns the public endpoint of a packet in `direction`, if the packet shows it.
+std::optional<Endpoint> find_public_endpoint(flow::Direction direction,
+                                             std::span<const std::uint8_t> packet) {
+  const bool is_inbound = direction == flow::Direction::Inbound;
   ParsedPacket parsed;
-  if (parse_packet(packet, parsed) != ParseStatus::Ok || parsed.kind == PacketKind::IcmpError) {
+  if (parse_packet(packet, parsed) != ParseStatus::Ok) {
     return std::nullopt;
   }
-  return parsed.destination;
+  if (parsed.kind == PacketKind::LaterFragment) {
+    // Agents take the identifications of fragments from the VM's ports.
+    const std::uint16_t port = view_header<Ipv4Header>(packet.data()).identification.get();
+    return is_inbound ? std::nullopt : std::optional(Endpoint{parsed.source.address, port});
+  }
+  if (parsed.kind != PacketKind::IcmpError) {
+    return is_inbound ? parsed.destination : parsed.source;
+  }
+  ParsedPacket quoted;
+  if (parse_quoted_packet(packet, parsed, quoted) != ParseStatus::Ok) {
+    return std::nullopt;
+  }
+  return is_inbound ? quoted.source : quoted.destination;
+}
+
+std::optional<std::uint16_t> find_public_port(flow::Direction direction,
+                                              std::span<const std::uint8_t> packet) {
+  const std::optional<Endpoint> endpoint = find_public_endpoint(direction, packet);
+  return endpoint ? std::optional(endpoint->port) : std::nullopt;
 }
 
 bool is_connection_request(std::span<const std::uint8_t> packet) {
@@ -29,11 +49,52 @@ bool is_connection_request(std::span<const std::uint8_t> packet) {
 
 }  // namespace
 
+VmId Migrator::find_relaying_move(LeaseId lease_id, std::optional<std::uint16_t> port) const {
+  if (const auto entry = relayed_leases_.find(lease_id); entry != relayed_leases_.end()) {
+    for (const RelayedRange& range : entry->second) {
+      if (!range.is_shared || (port && *port - range.first_port < range.port_count)) {
+        return range.move_id;
+      }
+    }
+  }
+  return {};
+}
+
+bool Migrator::is_packet_relayed(LeaseId lease_id, std::span<const std::uint8_t> packet) const {
+  return relayed_leases_.contains(lease_id) &&
+         find_relaying_move(lease_id, find_public_port(flow::Direction::Outbound, packet))
+             .is_valid();
+}
+
+bool Migrator::relay_inbound(LeaseId lease_id, std::span<const std::uint8_t> packet) {
+  const auto entry = relayed_leases_.find(lease_id);
+  if (entry == relayed_leases_.end()) {
+    return false;
+  }
+  const std::optional<std::uint16_t> port = find_public_port(flow::Direction::Inbound, packet);
+  if (const VmId move_id = find_relaying_move(lease_id, port); move_id.is_valid()) {
+    departures_.at(move_id).relay_inbound(lease_id, packet);
+    return true;
+  }
+  // Only the host that gets a datagram's first fragment can join the later ones.
+  if (!port) {
+    for (const RelayedRange& range : entry->second) {
+      departures_.at(range.move_id).relay_inbound(lease_id, packet);
+    }
+  }
+  return false;
+}
+
 bool Migrator::handle_peer_frame(Ipv4Address sender, LeaseId alias, std::span<std::uint8_t> packet,
                                  MonotonicTime current_time) {
+  services_.translator.advance_time(current_time);
   for (auto& [move_id, departure] : departures_) {
-    if (departure.get_state().peer().underlay_address() == sender.get_value() &&
-        departure.relay_outbound(alias, packet)) {
+    const std::optional<LeaseId> lease_id = departure.resolve_alias(alias);
+    if (lease_id && departure.get_state().peer().underlay_address() == sender.get_value()) {
+      if (find_relaying_move(*lease_id, find_public_port(flow::Direction::Outbound, packet)) ==
+          move_id) {
+        departure.relay_outbound(*lease_id, packet);
+      }
       return true;
     }
   }
@@ -88,8 +149,8 @@ bool Migrator::divert_outbound(VmId vm_id, std::span<const std::uint8_t> packet,
 
 bool Migrator::divert_inbound(LeaseId lease_id, std::span<const std::uint8_t> packet,
                               MonotonicTime current_time) {
-  if (const auto entry = relayed_leases_.find(lease_id); entry != relayed_leases_.end()) {
-    departures_.at(entry->second).relay_inbound(lease_id, packet);
+  services_.translator.advance_time(current_time);
+  if (relay_inbound(lease_id, packet)) {
     return true;
   }
   const nat::Lease* lease = services_.translator.find_lease(lease_id);
@@ -97,7 +158,7 @@ bool Migrator::divert_inbound(LeaseId lease_id, std::span<const std::uint8_t> pa
   if (lease != nullptr && std::ranges::none_of(lease->owners, is_frozen)) [[likely]] {
     return false;
   }
-  const std::optional<Endpoint> endpoint = find_public_endpoint(packet);
+  const std::optional<Endpoint> endpoint = find_public_endpoint(flow::Direction::Inbound, packet);
   if (lease != nullptr) {
     for (const nat::Lease::Owner& owner : lease->owners) {
       if (is_frozen(owner) &&

@@ -17,6 +17,9 @@ class SliceReceiver {
   /// Keeps `slice` for apply_slice, unless it is outdated or beyond the window. Fails if it has an
   /// unknown format or exceeds a limit.
   Status add_slice(proto::FlowSlice slice);
+  /// Requires has_next_slice.
+  const proto::FlowSlice& get_next_slice() const { return slices_.begin()->second; }
+  std::size_t get_lost_count() const { return importer_ ? importer_->get_lost_count() : 0; }
   bool has_next_slice() const { return slices_.contains(sequence_ + 1); }
   /// Requires has_next_slice. Returns that slice, or nothing while the table is being created.
   /// The final slice has the long holds of all slices.

@@ -70,6 +70,8 @@ struct Lease {
   bool has_resumed_probation = false;
   /// A stray that did not fit the table has restarted the probation.
   bool has_unrecorded_stray = false;
+  /// The probation continues that of a move's source.
+  bool has_continued_probation = false;
   /// The destination of a move may have had flows on the block (S13).
   bool was_sealed = false;
 };

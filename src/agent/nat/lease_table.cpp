@@ -260,10 +260,14 @@ void LeaseTable::continue_probation(LeaseId lease_id, Duration probation,
     return;
   }
   lease->probation = std::max(lease->probation, probation);
-  lease->probation_end_time.reset();
+  // Each owner of a shared block continues its own, and the longest applies.
+  if (!std::exchange(lease->has_continued_probation, true)) {
+    lease->probation_end_time.reset();
+  }
   if (remaining_duration) {
     lease->probation_end_time =
-        host_.outages.get_reachable_deadline(lease->config.address, *remaining_duration);
+        std::max(lease->probation_end_time.value_or(MonotonicTime::min()),
+                 host_.outages.get_reachable_deadline(lease->config.address, *remaining_duration));
   }
   for (const Lease::Owner& owner : lease->owners) {
     owner.vm->handle_lease_change();

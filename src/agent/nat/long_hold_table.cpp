@@ -197,4 +197,14 @@ bool LongHoldTable::has_unconfirmed_hold(Endpoint first_endpoint, std::uint32_t 
          batch_.contains_any_port(first_endpoint, port_count);
 }
 
+std::vector<Endpoint> LongHoldTable::list_unconfirmed_groups() const {
+  std::vector<Endpoint> endpoints;
+  for (const LongHoldSet* holds : {&new_holds_, &unreported_holds_, &batch_}) {
+    for (const auto& [endpoint, group] : holds->get_groups()) {
+      endpoints.push_back(endpoint);
+    }
+  }
+  return endpoints;
+}
+
 }  // namespace blocknat::nat

@@ -69,6 +69,8 @@ class LongHoldTable {
   const LongHoldSet& get_unreported_holds() const { return unreported_holds_; }
   /// Returns true if the log may lack a hold on one of the ports, which must not be released.
   bool has_unconfirmed_hold(Endpoint first_endpoint, std::uint32_t port_count) const;
+  /// Returns the first endpoint of each group of ports with such a hold.
+  std::vector<Endpoint> list_unconfirmed_groups() const;
 
   const LongHoldSet& get_holds() const { return holds_; }
   /// Changes with get_holds().

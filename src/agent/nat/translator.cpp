@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/flow/table.h"
+#include "agent/nat/error_replies.h"
 #include "agent/nat/vm.h"
 #include "base/check.h"
 
@@ -143,6 +144,16 @@ void Translator::restart_probation(LeaseId lease_id, MonotonicTime current_time)
 void Translator::import_long_holds(std::span<const LongHold> holds, MonotonicTime start_time) {
   host_.long_holds.import_holds(holds, start_time);
   host_.request_timeout(host_.long_holds.get_next_deadline());
+}
+
+void Translator::hold_stream(const flow::Key& key, const flow::VmState& state) {
+  host_.long_holds.hold_tuple(key, get_hold_owner(state), get_stream_reuse_delay(state),
+                              host_.current_time);
+  host_.request_timeout(host_.long_holds.get_next_deadline());
+}
+
+void Translator::reset_remote_endpoint(const flow::Flow& flow) {
+  nat::reset_remote_endpoint(host_.sink, flow);
 }
 
 bool Translator::is_ending_flows() const {

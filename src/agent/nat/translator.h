@@ -95,6 +95,10 @@ class Translator {
   void set_long_holds_enabled(bool is_enabled) { host_.are_long_holds_enabled = is_enabled; }
   LongHoldTable& get_long_holds() { return host_.long_holds; }
   const LongHoldTable& get_long_holds() const { return host_.long_holds; }
+  /// Gives the public tuple in `key` a long hold, for the current guest of the VM with `state`.
+  void hold_stream(const flow::Key& key, const flow::VmState& state);
+  /// Sends the server of the TCP `flow`, which need not be in a table, a reset.
+  void reset_remote_endpoint(const flow::Flow& flow);
   /// These six are for moves (S13).
   Vm* find_vm(VmId vm_id) const { return vms_.find_vm(vm_id); }
   Vm* find_vm(VmIndex vm_index) const { return vms_.find_vm(vm_index); }

@@ -9,6 +9,7 @@
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
 #include "api/changes/zone_warnings.h"
+#include "api/move_failures.h"
 #include "api/router.h"
 #include "api/status/status_encoding.h"
 #include "io/clock.h"
@@ -101,6 +102,7 @@ struct PreparedChange {
   json::object dry_run_result;
   std::optional<RolloutTracker> rollout;
   std::optional<PreviousHostTracker> previous_hosts;
+  std::optional<MoveFailureFinder> move_failures;
 };
 using PreparationResult = tl::expected<PreparedChange, HttpResponse>;
 
@@ -176,6 +178,7 @@ PreparationResult prepare_change(const ResourceSet& resources,
   } else if (options.wait > 0s) {
     change.rollout.emplace(resources, change.request);
     change.previous_hosts.emplace(resources, change.request);
+    change.move_failures.emplace(resources, change.request);
   }
   return change;
 }
@@ -301,6 +304,11 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     }
     result_["synchronized"] = pending_nodes.empty();
     result_["pending_nodes"] = json::array(pending_nodes.begin(), pending_nodes.end());
+    if (json::array failures =
+            change_.move_failures->list_failures(context_.control_plane.get_state());
+        !failures.empty()) {
+      result_["failed_moves"] = std::move(failures);
+    }
     HttpResponse response = make_json_response(result_);
     response.status = pending_nodes.empty() ? 200 : 202;
     send_response(std::move(response));

@@ -20,6 +20,9 @@ PreviousHostTracker::PreviousHostTracker(const ResourceSet& resources,
   }
   for (const proto::VmMigration& migration : request.vm_migrations()) {
     add_vm(migration.name(), /*is_deleted=*/false);
+    if (migration.action() == proto::VmMigration::ANNOUNCE) {
+      announced_names_.insert(migration.name());
+    }
   }
   for (const proto::ResourceReference& deletion : request.deletions()) {
     if (deletion.kind() == proto::RESOURCE_KIND_VM) {
@@ -54,8 +57,11 @@ void PreviousHostTracker::add_move_sources(const ClusterState& state,
                                            std::vector<std::string>& names) const {
   for (const auto& [move_id, move] : state.get_moves().get_moves()) {
     const std::string& host = move.source().host();
-    if ((move.is_declared() || move.is_cancelled()) && named_vms_.contains(move.source().name()) &&
-        std::ranges::count(names, host) == 0) {
+    const bool is_pending =
+        move.is_declared() || move.is_cancelled()
+            ? named_vms_.contains(move.source().name())
+            : announced_names_.contains(move.source().name()) && !move.is_connected();
+    if (is_pending && std::ranges::count(names, host) == 0) {
       names.push_back(host);
     }
   }

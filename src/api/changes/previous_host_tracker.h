@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -40,6 +41,8 @@ class PreviousHostTracker {
   void add_host(HostId host_id, const std::string& name, const Revision& revision);
 
   std::map<std::string, NamedVm> named_vms_;
+  /// The VMs whose announced destination must have heard their source.
+  std::set<std::string> announced_names_;
   bool is_prune_;
   /// The only host that the request's scope includes.
   std::optional<std::string> scope_host_;

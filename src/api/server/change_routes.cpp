@@ -7,6 +7,7 @@
 #include "api/timestamp.h"
 #include "config/json_reader.h"
 #include "config/manifest.h"
+#include "state/resources/access_scope.h"
 #include "state/resources/flow_cuts.h"
 #include "state/resources/validation.h"
 
@@ -111,6 +112,35 @@ Decoder make_migration_decoder(proto::VmMigration::Action action, const Request&
   return make_constant_decoder(change);
 }
 
+/// Completes the migration of every VM of a host, in one change.
+Decoder make_host_migration_decoder(ApiContext& context, const Request& request) {
+  if (!is_unlimited(request.scope)) {
+    throw ApiError(ErrorCode::Forbidden, "a tenant or a hypervisor may not migrate a whole host");
+  }
+  context.require_caught_up();
+  const ResourceSet& resources = context.get_resources();
+  const auto find_host = [&](const std::string& name) {
+    const proto::Host* host = resources.get_hosts().find_by_name(name);
+    if (host == nullptr) {
+      throw ApiError(ErrorCode::NotFound, "host {} is not declared", config::quote_input(name));
+    }
+    return host;
+  };
+  const proto::Host* source = find_host(request.name);
+  const proto::Host* destination = find_host(request.get_text("host"));
+  if (source == destination) {
+    throw ApiError(ErrorCode::Invalid, "host: {} is also the source", source->name());
+  }
+  proto::ApplyRequest change;
+  for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(source->uid()))) {
+    proto::VmMigration& migration = *change.add_vm_migrations();
+    migration.set_name(vm->name());
+    migration.set_action(proto::VmMigration::COMPLETE);
+    migration.set_host(destination->name());
+  }
+  return make_constant_decoder(change);
+}
+
 Decoder make_address_drain_decoder(const ApiContext& context, bool is_drained,
                                    const Request& request) {
   proto::ApplyRequest change;
@@ -206,6 +236,8 @@ void add_change_routes(Router& router, ApiContext& context) {
             std::bind_front(make_migration_decoder, proto::VmMigration::ALLOW));
   add_route("POST", "/v1/vms/{}/cancel-migration",
             std::bind_front(make_migration_decoder, proto::VmMigration::CANCEL));
+  add_route("POST", "/v1/hosts/{}/migrate",
+            std::bind_front(make_host_migration_decoder, std::ref(context)), {"host"});
   add_route("POST", "/v1/borders/{}/drain", std::bind_front(make_border_drain_decoder, true));
   add_route("POST", "/v1/borders/{}/undrain", std::bind_front(make_border_drain_decoder, false));
   add_route("POST", "/v1/addresses/{}/drain",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/move_failures.h"
 #include "api/status/routing_summary.h"
 #include "api/timestamp.h"
 #include "io/clock.h"
@@ -219,6 +220,7 @@ json::object encode_status(ApiContext& context, const proto::Vm& vm) {
                      {"destination", move->destination().host()},
                      {"phase", get_phase_name(*move)}});
   }
+  status["failed_moves"] = encode_failed_moves(context.control_plane.get_state(), vm);
   return status;
 }
 

@@ -50,7 +50,7 @@ class Forwarder {
   void handle_tunnel_datagram(const Datagram& datagram, MonotonicTime current_time);
   void handle_uplink_packets(PacketBatch packets, MonotonicTime current_time);
 
-  /// Sends echoes to a few hosts and the witness queries, and expires fragments.
+  /// Sends echoes to a few hosts, the witness queries and the resets, and expires fragments.
   void handle_timeout(MonotonicTime current_time);
 
   ForwarderCounters& get_counters() { return counters_; }
@@ -107,6 +107,8 @@ class Forwarder {
   /// Handles any inbound packet, with a full parse.
   void route_inbound(std::span<std::uint8_t> bytes, std::size_t max_size);
   void reject_inbound(std::span<const std::uint8_t> packet, bool is_revoked);
+  /// Omits those whose block is no longer revoked.
+  void send_resets(std::span<DeferredReset> resets);
 
   void handle_path_check(const tunnel::PathCheck& check, Ipv4Address sender);
   /// Returns `host_underlay`, or the border that relays the host's replies.

@@ -24,7 +24,10 @@ constexpr std::size_t kMaxProbeSourceTries = 8;
 }  // namespace
 
 void Forwarder::handle_timeout(MonotonicTime current_time) {
+  // The view must be at least as new as their confirmation.
+  std::vector<DeferredReset> resets = shared_state_.get_resets().take_confirmed_resets();
   begin_batch(current_time);
+  send_resets(resets);
   const std::vector<HostId> silent_host_ids = shared_state_.take_kernel_echo_requests(current_time);
   send_kernel_echoes(silent_host_ids);
   // A host could merge two adjacent echoes (GRO), and its kernel program would return neither.
@@ -238,11 +241,10 @@ void Forwarder::reject_inbound(std::span<const std::uint8_t> packet, bool is_rev
     return;
   }
   counters_.count_drop(is_revoked ? DropReason::RevokedBlock : DropReason::NoLease);
-  // A UDP or ICMP peer of a revoked flow is told to stop before the block gets its next holder. A
-  // reset could end a connection of the next lease, which this border may not have yet (P4).
+  // The peer of a revoked flow is told to stop before the block gets its next holder.
   ParsedPacket parsed;
   if (!is_revoked || parse_packet(packet, parsed) != ParseStatus::Ok ||
-      parsed.protocol == IpProtocol::Tcp || !is_public_unicast(parsed.source.address.get_value()) ||
+      !is_public_unicast(parsed.source.address.get_value()) ||
       view_.table->addresses.contains(parsed.source.address) ||
       !unreachable_limiter_.admit_event(
           combine_hashes(hash_value(parsed.source), hash_value(parsed.destination)),
@@ -251,8 +253,27 @@ void Forwarder::reject_inbound(std::span<const std::uint8_t> packet, bool is_rev
   }
   std::array<std::uint8_t, kMaxIcmpErrorLength> buffer{};
   const std::span<std::uint8_t> rejection = build_rejection(buffer, packet, parsed);
-  if (!rejection.empty()) {
+  if (rejection.empty()) {
+    return;
+  }
+  if (parsed.protocol != IpProtocol::Tcp) {
     uplink_.send_packets({&rejection, 1});
+  } else if (view_header<TcpHeader>(packet.data() + parsed.ip_header_length).flags & kTcpAck) {
+    // A SYN is never answered (RFC 5382, REQ-4).
+    DeferredReset reset{.public_endpoint = parsed.destination};
+    std::ranges::copy(rejection.first(reset.packet.size()), reset.packet.begin());
+    shared_state_.get_resets().add_reset(reset);
+  }
+}
+
+void Forwarder::send_resets(std::span<DeferredReset> resets) {
+  for (DeferredReset& reset : resets) {
+    if (view_.is_forwarding &&
+        Lookup{.slot = view_.table->find_slot(reset.public_endpoint)}.load_route() ==
+            kRevokedRoute) {
+      const std::span<std::uint8_t> packet = reset.packet;
+      uplink_.send_packets({&packet, 1});
+    }
   }
 }
 

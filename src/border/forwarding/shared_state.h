@@ -11,6 +11,7 @@
 #include "border/forwarding/flow_rate_limits.h"
 #include "border/forwarding/forwarding_table.h"
 #include "border/forwarding/relay_table.h"
+#include "border/forwarding/reset_queue.h"
 #include "border/forwarding/revocation_index.h"
 #include "border/forwarding/unverifiable_datagram_log.h"
 #include "border/forwarding/witness_mailbox.h"
@@ -91,6 +92,7 @@ class SharedState {
 
   UnverifiableDatagramLog& get_unverifiable_datagrams() { return unverifiable_datagrams_; }
   WitnessMailbox& get_witness_mailbox() { return witness_mailbox_; }
+  ResetQueue& get_resets() { return resets_; }
   FlowRateLimits& get_flow_rate_limits() { return flow_rate_limits_; }
   const FlowRateLimits& get_flow_rate_limits() const { return flow_rate_limits_; }
 
@@ -153,6 +155,7 @@ class SharedState {
   RelayTable relay_table_;
   UnverifiableDatagramLog unverifiable_datagrams_;
   WitnessMailbox witness_mailbox_;
+  ResetQueue resets_;
   FlowRateLimits flow_rate_limits_;
   std::atomic<bool> is_idle_ = false;
   std::atomic<UplinkStatus> uplink_status_{UplinkStatus{false, false}};

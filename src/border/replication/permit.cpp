@@ -31,12 +31,17 @@ void Permit::record_update(const proto::BorderUpdate& update) {
   }
 }
 
-void Permit::renew_from_store(const Revision& applied, MonotonicTime current_time) {
+void Permit::renew_from_store(const Revision& applied, std::optional<MonotonicTime> min_read_time,
+                              MonotonicTime current_time) {
   if (store_request_ && store_request_->head && !applied.is_before(*store_request_->head)) {
-    renew(store_request_->time);
+    store_read_time_ = store_request_->time;
+    store_request_.reset();
+    renew(store_read_time_);
   }
   const MonotonicTime required_time = get_required_time(current_time);
-  if (evidence_time_ >= required_time) {
+  const bool needs_read =
+      min_read_time && store_read_time_ <= *min_read_time && current_time > *min_read_time;
+  if (evidence_time_ >= required_time && !needs_read) {
     store_request_.reset();
   } else if (!store_request_ || store_request_->time < required_time) {
     store_request_ = {.time = current_time, .token = clock_.encode_time(current_time)};

@@ -24,8 +24,12 @@ class Permit {
   void renew_from_peers(const ClusterState& state, std::string_view border_name,
                         const PeerMap& peers, MonotonicTime current_time);
   void record_update(const proto::BorderUpdate& update);
-  /// Uses a controller's answer, and asks the controllers once the permit is a third used.
-  void renew_from_store(const Revision& applied, MonotonicTime current_time);
+  /// Uses a controller's answer, and asks the controllers once the permit is a third used, or until
+  /// get_store_read_time is after `min_read_time`.
+  void renew_from_store(const Revision& applied, std::optional<MonotonicTime> min_read_time,
+                        MonotonicTime current_time);
+  /// The border's state has every entry that was committed at this time.
+  MonotonicTime get_store_read_time() const { return store_read_time_; }
 
   /// See BorderReport.permit_token.
   std::uint64_t get_store_token() const { return store_request_ ? store_request_->token : 0; }
@@ -48,6 +52,7 @@ class Permit {
   TokenClock clock_;
   Duration duration_;
   MonotonicTime evidence_time_ = kNever;
+  MonotonicTime store_read_time_ = kNever;
   std::optional<StoreRequest> store_request_;
 };
 

@@ -196,7 +196,8 @@ std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
   }
   const std::span<const HostBlock> blocks = leases.get_host_blocks(host_id_);
   for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
-    if (block->state == BlockState::Quarantined && is_own_block(*block)) {
+    if (block->state == BlockState::Quarantined && is_own_block(*block) &&
+        !state_.awaits_long_holds(block->key)) {
       reissuable_blocks.push_back(&*block);
     }
   }

@@ -35,6 +35,7 @@ std::vector<const HostBlock*> list_former_blocks(const ClusterState& state, cons
       }
       const LeaseOwners owners = leases.get_owners(block);
       if (std::ranges::count(owners, VmId(former.attachment_id())) != 0 &&
+          !state.awaits_long_holds(block.key) &&
           (owners.size() == 1 || find_successors(state, pool, host_id, owners))) {
         blocks.push_back(&block);
       }

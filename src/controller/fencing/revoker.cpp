@@ -60,8 +60,7 @@ void Revoker::plan_revocations(MonotonicTime current_time) {
   }
   builder_.stage_transition(fenced_blocks_.take_due_blocks(leases, current_time),
                             BlockState::Quarantined);
-  builder_.stage_transition(quarantined_blocks_.take_due_blocks(leases, current_time),
-                            BlockState::Free);
+  end_quarantines(current_time);
   if (current_time >= silence_check_time_) {
     silence_check_time_ = current_time + kSilenceCheckInterval;
     fence_ownerless_leases();
@@ -175,6 +174,24 @@ void Revoker::start_quarantine(const LeaseReference& lease, MonotonicTime curren
   if (state.get_leases().find_block(lease.key) != nullptr) {
     quarantined_blocks_.add_lease(lease, current_time + state.get_quarantine_duration(lease.key));
   }
+}
+
+void Revoker::end_quarantines(MonotonicTime current_time) {
+  const ClusterState& state = view_.get_state();
+  const proto::BlockList due_blocks =
+      quarantined_blocks_.take_due_blocks(state.get_leases(), current_time);
+  proto::BlockList free_blocks;
+  for (const std::uint64_t block_key : due_blocks.block_keys()) {
+    const BlockKey key = BlockKey::from_integer(block_key);
+    if (state.awaits_long_holds(key)) {
+      quarantined_blocks_.add_lease(
+          {.key = key, .lease_id = state.get_leases().find_block(key)->lease_id},
+          current_time + kSilenceCheckInterval);
+    } else {
+      free_blocks.add_block_keys(block_key);
+    }
+  }
+  builder_.stage_transition(std::move(free_blocks), BlockState::Free);
 }
 
 void Revoker::fence_ownerless_leases() {

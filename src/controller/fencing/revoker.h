@@ -38,6 +38,7 @@ class Revoker {
   void apply_barrier_result(const BarrierResult& result, MonotonicTime current_time);
   void change_membership(MonotonicTime current_time);
   void stage_membership(proto::BorderMembership membership);
+  void end_quarantines(MonotonicTime current_time);
   void start_quarantine(const LeaseReference& lease, MonotonicTime current_time);
   void fence_ownerless_leases();
   /// Returns the number of blocks that it has fenced.

@@ -14,36 +14,28 @@ constexpr Duration kMaxClockInterval = 60s;
 /// Every node may visit all holds when the clock advances.
 constexpr Duration kClockIntervalPerHold = 100us;
 
-/// Returns whether `block` is leased to the source of a move to the host, which may translate on
-/// it.
+/// Returns whether `block` belongs to the source of a move to the host, which may translate on it
+/// or did so before the move failed.
 bool is_moving_to_host(const ClusterState& state, const Block& block, HostId host_id) {
-  return std::ranges::any_of(state.get_moves().list_host_moves(host_id),
-                             [&](const proto::Move* move) {
-                               return state.get_leases().get_owners(block) ==
-                                      LeaseOwners{VmId(move->source().attachment_id())};
-                             });
+  const LeaseOwners owners = state.get_leases().get_owners(block);
+  const auto is_source = [&](const proto::Move* move) {
+    return std::ranges::count(owners, VmId(move->source().attachment_id())) != 0;
+  };
+  const MoveTable& moves = state.get_moves();
+  return std::ranges::any_of(moves.list_host_moves(host_id), is_source) ||
+         std::ranges::any_of(moves.get_failed_moves().list_host_moves(host_id), is_source);
 }
 
 /// Returns whether the only owner of `block` is neither a VM of the block's host nor an end of a
 /// move. The destination of a move that has ended without a transfer may have translated on it.
 bool has_detached_owner(const ClusterState& state, const Block& block) {
   const LeaseOwners owners = state.get_leases().get_owners(block);
-  if (owners.size() != 1 || !owners[0].is_valid()) {
-    return false;
-  }
-  const auto is_owner = [&](const proto::Vm* vm) { return VmId(vm->attachment_id()) == owners[0]; };
-  const ResourceSet& resources = state.get_resources();
-  return std::ranges::none_of(
-             resources.list_vms(resources.get_host_vm_uids(block.host_id.get_value())), is_owner) &&
-         std::ranges::none_of(state.get_moves().list_host_moves(block.host_id),
-                              [&](const proto::Move* move) {
-                                return is_owner(&move->source()) || is_owner(&move->destination());
-                              });
+  return owners.size() == 1 && owners[0].is_valid() && !state.is_attached(block.host_id, owners[0]);
 }
 
 /// Returns the bits of `hold` for the ports that the host's streams may have used: those of its own
-/// blocks, of blocks that are or may have been moving to it, and those that a restore or a move of
-/// their address has revoked.
+/// blocks, of blocks that are or may have been moving to it, those that a restore or a move of
+/// their address has revoked, and free ones that were revoked, perhaps while it was cut off.
 std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, const LongHold& hold) {
   const LeaseMap& leases = state.get_leases();
   const auto [address, first_port] = hold.group_endpoint;
@@ -53,9 +45,11 @@ std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, con
        blocks != nullptr && port < first_port + LongHold::kGroupSize; port += blocks->block_size) {
     const BlockKey key{address, static_cast<std::uint16_t>(port & -blocks->block_size)};
     if (const Block* const block = leases.find_block(key);
-        block != nullptr && block->state != BlockState::Free &&
-        (block->host_id == host_id || !block->host_id.is_valid() ||
-         is_moving_to_host(state, *block, host_id) || has_detached_owner(state, *block))) {
+        block != nullptr && (block->state == BlockState::Free
+                                 ? leases.needs_probation(key, blocks->block_size)
+                                 : block->host_id == host_id || !block->host_id.is_valid() ||
+                                       is_moving_to_host(state, *block, host_id) ||
+                                       has_detached_owner(state, *block))) {
       port_bits |= LongHold::make_port_bits(key.first_port, blocks->block_size);
     }
   }

@@ -1,7 +1,6 @@
 #include "controller/leader/move_planner.h"
 
-#include <set>
-
+#include "controller/leader/block_transfer.h"
 #include "controller/leader/command_executor.h"
 #include "state/features.h"
 
@@ -9,11 +8,26 @@ namespace blocknat::controller {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
+constexpr std::size_t kMaxFailureLength = 200;
+
+/// Returns the `failure` of `report`, which is an agent's text, in a form that is safe to print.
+std::string sanitize_failure(const proto::MoveReport& report) {
+  std::string failure = report.failure().substr(0, kMaxFailureLength);
+  std::ranges::replace_if(
+      failure, [](char character) { return character < ' ' || character > '~'; }, '?');
+  return failure;
+}
 
 }  // namespace
 
 bool is_move_report_due(const ClusterState& state, HostId host_id,
                         const proto::MoveReport& report) {
+  if (report.state() == proto::MoveReport::LONG_HOLDS_REPORTED) {
+    const proto::Move* failed =
+        state.get_moves().get_failed_moves().find_move(VmId(report.move_id()));
+    return failed != nullptr && failed->awaits_long_holds() &&
+           HostId(failed->destination().host_uid()) == host_id;
+  }
   const proto::Move* move = state.get_moves().find_move(VmId(report.move_id()));
   if (move != nullptr && HostId(move->source().host_uid()) == host_id && !move->is_declared()) {
     return report.state() == proto::MoveReport::RETURNED ||
@@ -27,6 +41,8 @@ bool is_move_report_due(const ClusterState& state, HostId host_id,
   }
   const bool is_transferred = move->transfer_sequence() != 0;
   return report.state() == proto::MoveReport::FAILED ||
+         (report.state() == proto::MoveReport::CONNECTED && !move->is_declared() &&
+          !move->is_connected()) ||
          (report.state() == proto::MoveReport::SETTLED && is_transferred) ||
          (report.state() == proto::MoveReport::RECEIVED && move->is_declared() && !is_transferred);
 }
@@ -39,19 +55,24 @@ std::size_t MovePlanner::plan_reports(const proto::HostRequest& request, bool ma
   if (incarnation == 0 || incarnation != state.get_incarnation(host_id).number) {
     return 0;
   }
-  std::size_t block_count = 0;
   for (const proto::MoveReport& report : request.report().moves()) {
-    if (!is_move_report_due(state, host_id, report)) {
+    if (report.state() == proto::MoveReport::RECEIVED ||
+        !is_move_report_due(state, host_id, report)) {
+      continue;
+    }
+    if (report.state() == proto::MoveReport::LONG_HOLDS_REPORTED) {
+      stage_update(VmId(report.move_id()), proto::MoveUpdate::CONFIRM_LONG_HOLDS);
       continue;
     }
     const proto::Move& move = *state.get_moves().find_move(VmId(report.move_id()));
     if (report.state() == proto::MoveReport::FAILED) {
-      abort_move(move, "the destination has given them up; see its log");
-    } else if (report.state() == proto::MoveReport::RECEIVED) {
-      block_count += may_grant && !state.get_history_loss() ? transfer_blocks(move, report) : 0;
+      abort_move(move, report.failure().empty() ? "the destination has given them up"
+                                                : sanitize_failure(report));
+    } else if (report.state() == proto::MoveReport::CONNECTED) {
+      stage_update(get_move_id(move), proto::MoveUpdate::CONNECT);
     } else if (report.state() == proto::MoveReport::SETTLED) {
       if (have_borders_applied(move.transfer_sequence(), current_time)) {
-        stage_update(get_move_id(move), proto::MoveUpdate::END);
+        stage_update(get_move_id(move), proto::MoveUpdate::END, sanitize_failure(report));
       }
     } else if (report.state() == proto::MoveReport::CANCELLED) {
       stage_update(get_move_id(move), proto::MoveUpdate::END);
@@ -61,31 +82,33 @@ std::size_t MovePlanner::plan_reports(const proto::HostRequest& request, bool ma
       return_flows(move, time_unix_ms, current_time);
     }
   }
-  return block_count;
+  return may_grant && !state.get_history_loss() ? transfer_blocks(host_id, request.report()) : 0;
 }
 
-std::size_t MovePlanner::transfer_blocks(const proto::Move& move, const proto::MoveReport& report) {
-  const LeaseMap& leases = builder_.get_state().get_leases();
-  const VmId move_id = get_move_id(move);
-  proto::LogRecord record;
-  proto::Grant& grant = *record.mutable_grant();
-  grant.set_host_id(move.destination().host_uid());
-  grant.add_vm_ids(move.destination().attachment_id());
-  grant.set_transferred(true);
-  for (const std::uint64_t lease_id :
-       std::set<std::uint64_t>(report.lease_ids().begin(), report.lease_ids().end())) {
-    const HostBlock* block =
-        leases.find_host_block(HostId(move.source().host_uid()), LeaseId(lease_id));
-    if (block != nullptr && block->state == BlockState::Leased &&
-        block->vm_id == VmId(move.source().attachment_id())) {
-      grant.add_block_keys(block->key.to_integer());
+std::size_t MovePlanner::transfer_blocks(HostId host_id, const proto::AgentReport& agent_report) {
+  const ClusterState& state = builder_.get_state();
+  std::vector<const proto::MoveReport*> reports;
+  for (const proto::MoveReport& report : agent_report.moves()) {
+    if (report.state() == proto::MoveReport::RECEIVED &&
+        is_move_report_due(state, host_id, report)) {
+      reports.push_back(&report);
     }
   }
-  const std::size_t block_count = grant.block_keys_size();
-  if (block_count != 0) {
+  TransferPlan plan = plan_transfers(state, host_id, reports);
+  std::size_t block_count = 0;
+  for (proto::Grant& grant : plan.grants) {
+    block_count += grant.block_keys_size();
+    proto::LogRecord record;
+    *record.mutable_grant() = std::move(grant);
     builder_.stage_record(std::move(record));
   }
-  stage_update(move_id, proto::MoveUpdate::TRANSFER);
+  for (const proto::MoveReport* report : reports) {
+    if (const auto move = plan.has_lost_block_by_move.extract(VmId(report->move_id()))) {
+      stage_update(move.key(), proto::MoveUpdate::TRANSFER,
+                   move.mapped() ? "some of the source's blocks were revoked before the transfer"
+                                 : sanitize_failure(*report));
+    }
+  }
   return block_count;
 }
 
@@ -133,6 +156,15 @@ void MovePlanner::end_abandoned_moves(MonotonicTime current_time) {
       abort_move(move, "one of its agents must be upgraded");
     }
   }
+  const auto& failed_moves = builder_.get_state().get_moves().get_failed_moves().get_moves();
+  for (auto entry = failed_moves.begin(); entry != failed_moves.end();) {
+    // The source has the long holds of the streams that it has relayed to such a destination.
+    if (const proto::Move& move = (entry++)->second;
+        move.awaits_long_holds() && (is_silent(move.destination().host_uid(), current_time) ||
+                                     is_outdated(move.destination().host_uid()))) {
+      stage_update(get_move_id(move), proto::MoveUpdate::CONFIRM_LONG_HOLDS);
+    }
+  }
 }
 
 bool MovePlanner::is_silent(std::uint32_t host_uid, MonotonicTime current_time) const {
@@ -153,7 +185,7 @@ void MovePlanner::abort_move(const proto::Move& move, std::string_view reason) {
   output_.log_event(fmt::format("the flows of vm {} do not move from host {} to host {}: {}",
                                 move.source().name(), move.source().host(),
                                 move.destination().host(), reason));
-  stage_update(get_move_id(move), proto::MoveUpdate::END);
+  stage_update(get_move_id(move), proto::MoveUpdate::END, std::string(reason));
 }
 
 void MovePlanner::return_flows(const proto::Move& move, std::int64_t time_unix_ms,
@@ -178,10 +210,11 @@ void MovePlanner::return_flows(const proto::Move& move, std::int64_t time_unix_m
   execute_apply(request, get_conditions(current_time), builder_, result);
 }
 
-void MovePlanner::stage_update(VmId move_id, proto::MoveUpdate::Step step) {
+void MovePlanner::stage_update(VmId move_id, proto::MoveUpdate::Step step, std::string failure) {
   proto::LogRecord record;
   record.mutable_move_update()->set_move_id(move_id.get_value());
   record.mutable_move_update()->set_step(step);
+  record.mutable_move_update()->set_failure(std::move(failure));
   builder_.stage_record(std::move(record));
 }
 

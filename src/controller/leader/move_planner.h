@@ -26,7 +26,7 @@ class MovePlanner {
   void end_abandoned_moves(MonotonicTime current_time);
 
  private:
-  std::size_t transfer_blocks(const proto::Move& move, const proto::MoveReport& report);
+  std::size_t transfer_blocks(HostId host_id, const proto::AgentReport& agent_report);
   /// Returns whether every border that may get replies has applied the entry `sequence`.
   bool have_borders_applied(std::uint64_t sequence, MonotonicTime current_time) const;
   bool is_silent(std::uint32_t host_uid, MonotonicTime current_time) const;
@@ -34,7 +34,7 @@ class MovePlanner {
   void abort_move(const proto::Move& move, std::string_view reason);
   /// Gives the VM of the switched `move` a new attachment on the source, and cancels `move`.
   void return_flows(const proto::Move& move, std::int64_t time_unix_ms, MonotonicTime current_time);
-  void stage_update(VmId move_id, proto::MoveUpdate::Step step);
+  void stage_update(VmId move_id, proto::MoveUpdate::Step step, std::string failure = {});
 
   ClusterView view_;
   EntryBuilder& builder_;

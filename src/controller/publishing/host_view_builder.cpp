@@ -26,18 +26,54 @@ const proto::Host& get_move_peer(const ResourceSet& resources, const proto::Move
   return peer != nullptr ? *peer : proto::Host::default_instance();
 }
 
-void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease::State state,
-               bool supports_long_holds, proto::AgentUpdate& update) {
-  const LeaseMap& leases = cluster.get_leases();
+/// Returns the blocks that the source of `move` can seal, if `host` is its destination.
+std::vector<const HostBlock*> list_source_blocks(const ClusterState& state, const proto::Move& move,
+                                                 const proto::Host& host) {
+  std::vector<const HostBlock*> blocks;
+  if (move.destination().host_uid() != host.uid()) {
+    return blocks;
+  }
+  const LeaseMap& leases = state.get_leases();
+  for (const HostBlock& block : leases.get_host_blocks(HostId(move.source().host_uid()))) {
+    if (block.state == BlockState::Leased &&
+        std::ranges::count(leases.get_owners(block), VmId(move.source().attachment_id())) != 0) {
+      blocks.push_back(&block);
+    }
+  }
+  return blocks;
+}
+
+/// Returns HostConfig.failed_move_ids.
+std::vector<std::uint64_t> list_failed_move_ids(const ClusterState& state,
+                                                const proto::Host& host) {
+  std::vector<std::uint64_t> move_ids;
+  for (const proto::Move* move :
+       state.get_moves().get_failed_moves().list_host_moves(HostId(host.uid()))) {
+    if (move->awaits_long_holds() && move->destination().host_uid() == host.uid()) {
+      move_ids.push_back(get_move_id(*move).get_value());
+    }
+  }
+  return move_ids;
+}
+
+/// Sets the fields of `lease` that identify `block` and its owners.
+void describe_block(const LeaseMap& leases, const HostBlock& block, proto::Lease& lease) {
   const AddressBlocks& address = *leases.find_address(block.key.address);
-  proto::Lease& lease = *update.add_leases();
   lease.set_lease_id(block.lease_id.get_value());
   lease.set_gateway_id(address.gateway_id.get_value());
   lease.set_address(block.key.address.get_value());
   lease.set_first_port(block.key.first_port);
   lease.set_port_count(address.block_size);
-  lease.set_state(state);
   append_owners(leases.get_owners(block), *lease.mutable_vm_ids());
+}
+
+void add_lease(const ClusterState& cluster, const HostBlock& block, proto::Lease::State state,
+               bool supports_long_holds, proto::AgentUpdate& update) {
+  const LeaseMap& leases = cluster.get_leases();
+  const AddressBlocks& address = *leases.find_address(block.key.address);
+  proto::Lease& lease = *update.add_leases();
+  describe_block(leases, block, lease);
+  lease.set_state(state);
   lease.set_needs_probation(leases.needs_probation(block.key, address.block_size));
   lease.set_is_reissued(block.is_reissued);
   if (lease.needs_probation() || block.is_reissued) {
@@ -130,6 +166,7 @@ bool HostViewBuilder::collect_changed_hosts(const StateChanges& changes,
     if (changed_hosts.empty() || changed_hosts.back() != change.host_id) {
       changed_hosts.push_back(change.host_id);
     }
+    invalidate_move_destinations(change, changed_hosts);
   }
   changed_hosts.insert(changed_hosts.end(), changes.long_hold_hosts.begin(),
                        changes.long_hold_hosts.end());
@@ -149,6 +186,17 @@ bool HostViewBuilder::collect_changed_hosts(const StateChanges& changes,
     invalidate_gateway_hosts(gateway_id, changed_hosts);
   }
   return false;
+}
+
+void HostViewBuilder::invalidate_move_destinations(const BlockChange& change,
+                                                   std::vector<HostId>& changed_hosts) {
+  for (const proto::Move* move : state_.get_moves().list_host_moves(change.host_id)) {
+    if (const HostId host_id(move->destination().host_uid());
+        std::ranges::count(change.owners, VmId(move->source().attachment_id())) != 0) {
+      summaries_.erase(host_id);
+      changed_hosts.push_back(host_id);
+    }
+  }
 }
 
 bool HostViewBuilder::record_demand(HostId host_id, const proto::BlockDemand& demand,
@@ -279,7 +327,13 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
   for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {
     digest = combine_hashes(digest, hash_bytes(move->SerializeAsString()));
     digest = hash_version(digest, get_move_peer(resources, *move, host));
+    for (const HostBlock* block : list_source_blocks(state_, *move, host)) {
+      digest = combine_hashes(digest, block->lease_id.get_value());
+    }
     gateway_ids.emplace(move->source().gateway_uid());
+  }
+  for (const std::uint64_t move_id : list_failed_move_ids(state_, host)) {
+    digest = combine_hashes(digest, move_id);
   }
   for (const GatewayId gateway_id : gateway_ids) {
     digest = hash_version(digest, *resources.get_gateways().find_by_uid(gateway_id.get_value()));
@@ -311,6 +365,12 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
     proto::HostMove& host_move = *config.add_moves();
     *host_move.mutable_move() = *move;
     *host_move.mutable_peer() = get_move_peer(resources, *move, host);
+    for (const HostBlock* block : list_source_blocks(state_, *move, host)) {
+      describe_block(state_.get_leases(), *block, *host_move.add_source_leases());
+    }
+  }
+  for (const std::uint64_t move_id : list_failed_move_ids(state_, host)) {
+    config.add_failed_move_ids(move_id);
   }
 }
 

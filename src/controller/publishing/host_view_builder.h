@@ -63,6 +63,8 @@ class HostViewBuilder {
 
   bool collect_changed_hosts(const StateChanges& changes, std::vector<HostId>& changed_hosts);
   const ConfigSummary& get_summary(const proto::Host& host);
+  /// See HostMove.source_leases.
+  void invalidate_move_destinations(const BlockChange& change, std::vector<HostId>& changed_hosts);
   void invalidate_gateway_hosts(GatewayId gateway_id, std::vector<HostId>& changed_hosts);
   std::uint32_t get_published_floor(GatewayId gateway_id);
   void build_config(const proto::Host& host, bool omits_restricted_vms, proto::HostConfig& config);

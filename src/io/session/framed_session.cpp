@@ -169,6 +169,12 @@ void FramedSession::read_next() {
       });
 }
 
+std::size_t FramedSession::get_max_message_bytes() const {
+  return handlers_->get_max_message_bytes
+             ? std::min(limits_.max_message_bytes, handlers_->get_max_message_bytes(*this))
+             : limits_.max_message_bytes;
+}
+
 void FramedSession::parse_frames() {
   std::string_view unparsed(input_.data(), input_size_);
   std::size_t required_capacity = kMinInputCapacity;
@@ -183,9 +189,8 @@ void FramedSession::parse_frames() {
       unparsed.remove_prefix(sizeof(header));
     } else if (header.format_version != kFormatVersion) {
       close(fmt::format("unsupported frame format version {}", header.format_version));
-    } else if (message_size > limits_.max_message_bytes) {
-      close(fmt::format("a message of {} bytes exceeds the limit of {}", message_size,
-                        limits_.max_message_bytes));
+    } else if (const std::size_t limit = get_max_message_bytes(); message_size > limit) {
+      close(fmt::format("a message of {} bytes exceeds the limit of {}", message_size, limit));
     } else if (unparsed.size() < sizeof(header) + message_size) {
       required_capacity += message_size;
       break;

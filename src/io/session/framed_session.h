@@ -36,6 +36,7 @@ class FramedSession final : public Session, public std::enable_shared_from_this<
   void seal_output();
   void write_next();
   void read_next();
+  std::size_t get_max_message_bytes() const;
   void parse_frames();
   void receive_with_link_faults(std::string_view message);
   void deliver_message(std::string_view message);

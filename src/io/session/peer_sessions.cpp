@@ -6,21 +6,30 @@ namespace {
 constexpr Duration kExpiryInterval = 2s;
 constexpr std::size_t kMaxQueuedMessageCount = 32;
 constexpr std::size_t kMaxSessionCount = 4096;
+/// A peer may learn first that the two are to talk. Closing its session would delay them.
+constexpr std::size_t kMaxUnexpectedMessageBytes = 256;
 constexpr SessionLimits kLimits{.idle_timeout = 3 * kExpiryInterval,
                                 .max_message_bytes = 4 << 20,
                                 .max_queued_bytes = 32 << 20};
 
 }  // namespace
 
-Status PeerSessions::listen(const TlsContext& tls, MessageHandler handle_message) {
+Status PeerSessions::listen(const TlsContext& tls, SenderPredicate is_expected,
+                            MessageHandler handle_message) {
   const Role role = tls.get_identity().role;
   SessionHandlers handlers;
-  handlers.on_message = [role, handle_message = std::move(handle_message)](
-                            Session& session, std::string_view message) {
-    if (session.get_peer().role == role) {
-      handle_message(session.get_peer().name, message);
-    } else {
+  handlers.get_max_message_bytes = [role, is_expected](const Session& session) {
+    return session.get_peer().role == role && is_expected(session.get_peer().name)
+               ? kLimits.max_message_bytes
+               : kMaxUnexpectedMessageBytes;
+  };
+  handlers.on_message = [role, is_expected = std::move(is_expected),
+                         handle_message = std::move(handle_message)](Session& session,
+                                                                     std::string_view message) {
+    if (session.get_peer().role != role) {
       session.close("the certificate has another role");
+    } else if (is_expected(session.get_peer().name)) {
+      handle_message(session.get_peer().name, message);
     }
   };
   BLOCKNAT_ASSIGN_OR_RETURN(

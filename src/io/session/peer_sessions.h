@@ -12,6 +12,7 @@ namespace blocknat {
 class PeerSessions {
  public:
   using MessageHandler = std::function<void(const std::string& sender, std::string_view message)>;
+  using SenderPredicate = std::function<bool(const std::string& sender)>;
 
   struct Recipient {
     Endpoint endpoint;
@@ -22,7 +23,11 @@ class PeerSessions {
   /// Sessions to peers originate from the address of `local`.
   PeerSessions(EventLoop& loop, Endpoint local) : loop_(loop), local_(local) {}
 
-  Status listen(const TlsContext& tls, MessageHandler handle_message);
+  /// The messages of a sender for which `is_expected` returns false are discarded. One that exceeds
+  /// a heartbeat's size closes its session before it is read.
+  Status listen(const TlsContext& tls, SenderPredicate is_expected, MessageHandler handle_message);
+  /// Requires a successful listen.
+  Endpoint get_local_endpoint() const { return listener_->get_local_endpoint(); }
   /// Sends `message` as the node that `tls` identifies.
   void send_message(const TlsContext& tls, const Recipient& recipient, std::string message);
 

@@ -37,11 +37,13 @@ class Session {
   virtual Endpoint get_remote_endpoint() const = 0;
 };
 
-/// `on_open` and `on_close` may be empty.
+/// All but `on_message` may be empty.
 struct SessionHandlers {
   std::function<void(Session&)> on_open;
   std::function<void(Session&, std::string_view message)> on_message;
   std::function<void(Session&, std::string_view reason)> on_close;
+  /// Returns a further limit on the peer's next message. A longer one closes the session unread.
+  std::function<std::size_t(const Session&)> get_max_message_bytes;
 };
 
 struct SessionLimits {

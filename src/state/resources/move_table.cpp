@@ -32,43 +32,38 @@ proto::Vm make_announced_vm(const proto::Vm& vm) {
 
 Status MoveTable::import_snapshot(const proto::Snapshot& snapshot) {
   std::vector<HostId> changed_hosts;
-  for (const proto::Move& move : snapshot.moves()) {
-    if (!get_move_id(move).is_valid() ||
-        move.source().host_uid() == move.destination().host_uid()) {
-      return make_error("the snapshot's move with move_id={} is invalid",
-                        get_move_id(move).get_value());
+  const auto import_moves = [&](const auto& moves, MoveSet& output) -> Status {
+    for (const proto::Move& move : moves) {
+      if (!get_move_id(move).is_valid() ||
+          move.source().host_uid() == move.destination().host_uid()) {
+        return make_error("the snapshot's move with move_id={} is invalid",
+                          get_move_id(move).get_value());
+      }
+      output.put_move(move, changed_hosts);
     }
-    put_move(move, changed_hosts);
-  }
-  return {};
+    return {};
+  };
+  BLOCKNAT_RETURN_IF_ERROR(import_moves(snapshot.moves(), *this));
+  return import_moves(snapshot.failed_moves(), failed_moves_);
 }
 
 void MoveTable::export_snapshot(proto::Snapshot& snapshot) const {
-  for (const auto& [move_id, move] : moves_) {
+  for (const auto& [move_id, move] : get_moves()) {
     *snapshot.add_moves() = move;
   }
-}
-
-const proto::Move* MoveTable::find_move(VmId move_id) const {
-  const auto entry = moves_.find(move_id);
-  return entry != moves_.end() ? &entry->second : nullptr;
-}
-
-std::vector<const proto::Move*> MoveTable::list_host_moves(HostId host_id) const {
-  return list_moves(host_index_, host_id.get_value());
-}
-
-std::vector<const proto::Move*> MoveTable::list_vm_moves(std::uint64_t vm_uid) const {
-  return list_moves(vm_index_, vm_uid);
-}
-
-std::vector<const proto::Move*> MoveTable::list_moves(const Index& index, std::uint64_t uid) const {
-  std::vector<const proto::Move*> moves;
-  for (auto entry = index.lower_bound({uid, VmId()}); entry != index.end() && entry->first == uid;
-       ++entry) {
-    moves.push_back(&moves_.at(entry->second));
+  for (const auto& [move_id, move] : failed_moves_.get_moves()) {
+    *snapshot.add_failed_moves() = move;
   }
-  return moves;
+}
+
+bool MoveTable::awaits_long_holds(HostId host_id, std::span<const VmId> owners) const {
+  // An announced move fails before its sealed blocks are revoked, and may last for any time.
+  const auto may_have_holds = [&](const proto::Move* move) {
+    return (move->awaits_long_holds() || (move->is_declared() && find_move(get_move_id(*move)))) &&
+           std::ranges::count(owners, VmId(move->source().attachment_id())) != 0;
+  };
+  return std::ranges::any_of(list_host_moves(host_id), may_have_holds) ||
+         std::ranges::any_of(failed_moves_.list_host_moves(host_id), may_have_holds);
 }
 
 std::vector<proto::LogRecord> MoveTable::plan_updates(
@@ -82,7 +77,8 @@ std::vector<proto::LogRecord> MoveTable::plan_updates(
             : nullptr;
     if (previous == nullptr ||
         (vm.previous_attachment_id() != previous->attachment_id() &&
-         !vm.has_announced_destination() && list_vm_moves(previous->uid()).empty())) {
+         !vm.has_announced_destination() && list_vm_moves(previous->uid()).empty() &&
+         failed_moves_.list_vm_moves(previous->uid()).empty())) {
       continue;
     }
     proto::MoveUpdate& update = *records.emplace_back().mutable_move_update();
@@ -102,10 +98,13 @@ void MoveTable::apply_vm_change(const proto::Vm& previous, const proto::Vm& vm,
   const VmId old_announced_id(previous.announced_destination().attachment_id());
   const bool has_moved = vm.previous_attachment_id() == previous.attachment_id();
   const bool keeps_flows = has_moved || vm.attachment_id() == previous.attachment_id();
+  if (vm.attachment_id() != previous.attachment_id() || announced_id != old_announced_id) {
+    clear_outdated_failures(previous, vm, changed_hosts);
+  }
   for (const proto::Move* move : list_vm_moves(previous.uid())) {
     const VmId move_id = get_move_id(*move);
     if (!keeps_flows) {
-      erase_move(move_id, changed_hosts);
+      fail_move(*move, /*failure=*/{}, changed_hosts);
     } else if (move_id == old_announced_id && move_id != announced_id && move_id != attachment_id) {
       proto::Move cancelled =
           make_move(previous, make_announced_vm(previous), /*is_declared=*/false);
@@ -122,9 +121,26 @@ void MoveTable::apply_vm_change(const proto::Vm& previous, const proto::Vm& vm,
       announced != nullptr || (announced_id.is_valid() && announced_id != old_announced_id)) {
     proto::Move move = make_move(vm, make_announced_vm(vm), /*is_declared=*/false);
     move.set_is_switched(announced != nullptr && announced->is_switched());
+    move.set_is_connected(announced != nullptr && announced->is_connected());
     put_move(move, changed_hosts);
   }
   chain_moves(previous.uid(), changed_hosts);
+}
+
+void MoveTable::clear_outdated_failures(const proto::Vm& previous, const proto::Vm& vm,
+                                        std::vector<HostId>& changed_hosts) {
+  for (const proto::Move* failed : failed_moves_.list_vm_moves(previous.uid())) {
+    const proto::Vm& destination = failed->destination();
+    // The declaration that completes such an announcement finds no flow left to move.
+    const bool is_completed =
+        failed->is_switched() && destination.host_uid() == vm.host_uid() &&
+        destination.attachment_id() == previous.announced_destination().attachment_id();
+    if (!is_completed) {
+      proto::Move move = *failed;
+      move.clear_failure();
+      put_failed_move(move, changed_hosts);
+    }
+  }
 }
 
 void MoveTable::chain_moves(std::uint64_t vm_uid, std::vector<HostId>& changed_hosts) {
@@ -155,7 +171,9 @@ Status MoveTable::apply_update(const proto::MoveUpdate& update, std::uint64_t se
     apply_vm_change(update.previous_vm(), update.vm(), changed_hosts);
     return {};
   }
-  const proto::Move* current = find_move(VmId(update.move_id()));
+  const MoveSet& moves =
+      update.step() == proto::MoveUpdate::CONFIRM_LONG_HOLDS ? failed_moves_ : *this;
+  const proto::Move* current = moves.find_move(VmId(update.move_id()));
   if (current == nullptr) {
     return make_error("move_id={} is not in progress", update.move_id());
   }
@@ -166,9 +184,21 @@ Status MoveTable::apply_update(const proto::MoveUpdate& update, std::uint64_t se
       break;
     case proto::MoveUpdate::TRANSFER:
       move.set_transfer_sequence(sequence);
+      move.set_failure(update.failure());
+      break;
+    case proto::MoveUpdate::CONNECT:
+      move.set_is_connected(true);
       break;
     case proto::MoveUpdate::END:
-      erase_move(VmId(update.move_id()), changed_hosts);
+      if (update.failure().empty() && move.failure().empty()) {
+        erase_move(VmId(update.move_id()), changed_hosts);
+      } else {
+        fail_move(move, update.failure().empty() ? move.failure() : update.failure(),
+                  changed_hosts);
+      }
+      return {};
+    case proto::MoveUpdate::CONFIRM_LONG_HOLDS:
+      confirm_long_holds(move, changed_hosts);
       return {};
     default:
       return make_error("the update of move_id={} has an unknown step", update.move_id());
@@ -180,31 +210,39 @@ Status MoveTable::apply_update(const proto::MoveUpdate& update, std::uint64_t se
 
 void MoveTable::end_host_moves(HostId host_id, std::vector<HostId>& changed_hosts) {
   for (const proto::Move* move : list_host_moves(host_id)) {
-    erase_move(get_move_id(*move), changed_hosts);
+    if (HostId(move->destination().host_uid()) == host_id) {
+      fail_move(*move, "the destination has rebooted, or was deleted", changed_hosts);
+    } else if (move->transfer_sequence() == 0) {
+      fail_move(*move, "the source has rebooted, or was deleted", changed_hosts);
+    } else {
+      fail_move(*move, move->failure(), changed_hosts);
+    }
+  }
+  for (const proto::Move* move : failed_moves_.list_host_moves(host_id)) {
+    if (HostId(move->destination().host_uid()) == host_id) {
+      confirm_long_holds(*move, changed_hosts);
+    }
   }
 }
 
-void MoveTable::put_move(const proto::Move& move, std::vector<HostId>& changed_hosts) {
-  const VmId move_id = get_move_id(move);
-  erase_move(move_id, changed_hosts);
-  moves_[move_id] = move;
-  vm_index_.emplace(move.source().uid(), move_id);
-  for (const std::uint32_t host_uid : {move.source().host_uid(), move.destination().host_uid()}) {
-    host_index_.emplace(host_uid, move_id);
-    changed_hosts.emplace_back(host_uid);
-  }
+void MoveTable::fail_move(proto::Move move, std::string_view failure,
+                          std::vector<HostId>& changed_hosts) {
+  move.set_failure(std::string(failure));
+  move.set_awaits_long_holds(true);
+  erase_move(get_move_id(move), changed_hosts);
+  put_failed_move(move, changed_hosts);
 }
 
-void MoveTable::erase_move(VmId move_id, std::vector<HostId>& changed_hosts) {
-  const auto node = moves_.extract(move_id);
-  if (!node) {
-    return;
-  }
-  const proto::Move& move = node.mapped();
-  vm_index_.erase({move.source().uid(), move_id});
-  for (const std::uint32_t host_uid : {move.source().host_uid(), move.destination().host_uid()}) {
-    host_index_.erase({host_uid, move_id});
-    changed_hosts.emplace_back(host_uid);
+void MoveTable::confirm_long_holds(proto::Move move, std::vector<HostId>& changed_hosts) {
+  move.clear_awaits_long_holds();
+  put_failed_move(move, changed_hosts);
+}
+
+void MoveTable::put_failed_move(const proto::Move& move, std::vector<HostId>& changed_hosts) {
+  if (move.awaits_long_holds() || !move.failure().empty()) {
+    failed_moves_.put_move(move, changed_hosts);
+  } else {
+    failed_moves_.erase_move(get_move_id(move), changed_hosts);
   }
 }
 

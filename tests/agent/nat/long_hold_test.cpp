@@ -170,6 +170,43 @@ TEST_F(LongHoldTest, TwoWayFlowThatIsInterruptedGetsAHold) {
   EXPECT_EQ(count_usable_ports(), 63U);
 }
 
+TEST_F(LongHoldTest, QuicStreamThatIsInterruptedGetsAHold) {
+  play_flow(">Initial 30 < > 2500 > 50 < > 50 < >", 443);
+  replace_guest();
+  advance_time(kHoldDuration);
+  EXPECT_EQ(count_usable_ports(kServer), 63U);
+}
+
+/// tests/assumptions runs these, and expects each to fail at its last line.
+class AssumptionTest : public LongHoldTest {
+ protected:
+  /// Loses the peer's packets for a whole hold. Returns whether its next one reaches the next
+  /// guest.
+  bool reaches_next_guest(Endpoint server) {
+    advance_time(kHoldDuration);
+    replace_guest();
+    count_usable_ports(server);
+    return send_inbound(make_udp_packet(server, endpoint)).has_value();
+  }
+};
+
+TEST_F(AssumptionTest, DISABLED_StreamThatWasNeverHeardReachesNoOtherGuest) {
+  play_flow(">");
+  EXPECT_FALSE(reaches_next_guest(kStreamServer)) << "N341";
+}
+
+TEST_F(AssumptionTest, DISABLED_QuicPeerThatOutlastsItsIdleTimeoutReachesNoOtherGuest) {
+  play_flow(">Initial 30 < > 100 < > 100 < > 100 < >", kServer.port);
+  EXPECT_FALSE(reaches_next_guest(kServer)) << "N310";
+}
+
+TEST_F(AssumptionTest, DISABLED_UdpSocketsBeyondTheVmsPortsShareNone) {
+  std::vector<Endpoint> endpoints = open_udp_flows(vm, 64, kServer);
+  ASSERT_EQ(endpoints.size(), 64U);
+  const std::optional<Endpoint> other = send_datagram(vm, ++last_client_port, kOtherServer);
+  EXPECT_FALSE(other && std::ranges::count(endpoints, *other) != 0) << "N305";
+}
+
 TEST_F(LongHoldTest, TwoWayStreamIsHeldWhileItIsLive) {
   for (const std::uint16_t remote_port : {4000, 443}) {
     std::string script = ">";

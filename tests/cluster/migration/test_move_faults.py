@@ -44,6 +44,11 @@ def inject_fault(cluster, node, fault):
         cluster.run_cli("dev", "start" if fault == "kill" else "resume", node)
 
 
+def assert_failure_is_reported(result, guest):
+    assert result.returncode != 0
+    assert f"flows did not move:\n  vm {guest.name} from host-0 to host-1: the source" in result.stderr
+
+
 def find_leader(cluster):
     def query_leader():
         status = json.loads(cluster.run_cli("status", "-o", "json", check=False).stdout or "{}")
@@ -118,8 +123,60 @@ def test_flows_end_with_resets_if_the_source_is_lost_before_its_seal(create_regi
         assert_reset(writer)
         assert cluster.get_metric("host-1", "blocknat_agent_migrations_total", result="failed") == 2
         for guest in announced, unannounced:
-            guest.migrate("host-1", "--wait")
+            assert_failure_is_reported(guest.migrate("host-1", "--wait", check=False), guest)
             assert_connected(guest.open_tcp_pairs()[0])
+        for _, server in tcp_pairs:
+            server.sendall(b"x")
+        for _, server in tcp_pairs:
+            assert_reset(server, timeout=120)
+
+
+def test_move_without_tcp_between_the_agents_is_reported_and_resets_both_ends(create_region):
+    region = create_region("user-space", host_count=2, controller_count=1, settings={"host_timeout": "8s"})
+    cluster, announced, declared = region.cluster, region.add_guest(), region.add_guest(has_guest_id=True)
+    [kept_pair], [(client, server)] = announced.open_tcp_pairs(), declared.open_tcp_pairs()
+    underlay = Underlay(cluster)
+
+    with underlay.drop_packets("agents", [f"{match} ip protocol tcp"
+                                          for match in underlay.build_matches("host-0", ["host-1"], "both")]):
+        announcement = cluster.run_cli("vm", "announce-migration", announced.name, "--host", "host-1", "--wait",
+                                       check=False)
+        declared.switch_host("host-1")
+        declaration = declared.declare_host("host-1", "--wait", check=False)
+
+    assert_failure_is_reported(announcement, announced)
+    assert_connected(kept_pair)
+    assert_failure_is_reported(declaration, declared)
+    assert_reset(server)
+    client.sendall(b"x")
+    assert_reset(client)
+    [failure] = cluster.get_json("get", "vms", declared.name)["status"]["failed_moves"]
+    assert "does not answer over TCP" in failure["reason"]
+    declared.declare_host("host-1", "--wait")
+    announced.switch_host("host-1")
+    announced.migrate("host-1", "--wait")
+    assert_connected(kept_pair)
+
+
+@pytest.mark.parametrize("lost_host", ["host-0", "host-1"], ids=["source", "destination"])
+def test_log_gets_the_long_hold_of_a_stream_that_began_after_the_switch(create_region, lost_host):
+    region = create_region("user-space", host_count=2, controller_count=1)
+    cluster, guest = region.cluster, region.add_guest()
+    guest.announce_host("host-1")
+    guest.switch_host("host-1")
+    guest.wait_for_switch()
+
+    with Underlay(cluster).partition_node("controller-0", region.hosts, "both"):
+        flow = guest.open_udp_flow()
+        wait_until(lambda: flow.passes_reply() and cluster.get_metric("host-1", "blocknat_agent_long_holds_total"))
+        cluster.run_cli("dev", "power-off", lost_host)
+        cluster.run_cli("dev", "start", lost_host)
+        survivor = "host-1" if lost_host == "host-0" else "host-0"
+        cluster.run_cli("dev", "pause", survivor)
+    wait_until(lambda: not guest.list_moves(), timeout=60, description="the end of the move")
+    cluster.run_cli("dev", "resume", survivor)
+
+    wait_until(lambda: cluster.get_metric("controller-0", "blocknat_controller_long_holds"), timeout=60)
 
 
 def switch_without_controllers(create_region, packet_path):

@@ -240,25 +240,6 @@ def test_flows_wait_for_the_move_of_a_guest_whose_interface_is_gone(region):
     flows.assert_kept()
 
 
-def test_flows_on_a_shared_block_are_reset_and_the_neighbors_continue(create_region):
-    region = create_region("user-space", host_count=2, controller_count=1, block_size=1024, min_ports_per_vm=128)
-    cluster = region.cluster
-    cluster.apply_manifest(vms=[{"name": f"idle{index}", "gateway": "shop", "host": "host-0", "address": "10.0.1.1",
-                                 "interface": f"bn-idle{index}"} for index in range(70)])
-    guest, neighbor = region.add_guest(), region.add_guest(hosts=["host-0"])
-    [pair], [neighbor_pair] = guest.open_tcp_pairs(), neighbor.open_tcp_pairs()
-    [lease] = cluster.get_json("lookup", "{}:{}".format(*pair[1].getpeername()))["leases"]
-    assert lease["host"] == "host-0"
-
-    guest.switch_host("host-1")
-    guest.migrate("host-1", "--wait")
-
-    for endpoint in pair:
-        assert_reset(endpoint)
-    assert_connected(neighbor_pair)
-    assert_connected(guest.open_tcp_pairs()[0])
-
-
 def test_hypervisors_move_a_vm_only_with_the_consent_of_both_and_keep_its_suspension(create_region):
     region = create_region("user-space", controller_count=1)
     guest = region.add_guest()

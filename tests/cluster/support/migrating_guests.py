@@ -23,8 +23,8 @@ ICMP_ECHO_REQUEST, ICMP_ECHO_REPLY = 8, 0
 RECORD_METRIC = "blocknat_agent_migration_records_total"
 
 
-def assert_reset(connection):
-    connection.settimeout(20)
+def assert_reset(connection, timeout=20):
+    connection.settimeout(timeout)
     with pytest.raises(ConnectionResetError):
         connection.recv(1)
 
@@ -72,9 +72,9 @@ class MigratingGuest:
         return {"name": self.name, "gateway": self.gateway, "host": host, "address": self.address,
                 "interface": self.interface} | ({"guest_id": self.guest_id} if self.guest_id else {})
 
-    def declare_host(self, host, *options):
+    def declare_host(self, host, *options, check=True):
         """Without --yes, so it fails if the change would end flows."""
-        return self.cluster.run_cli("apply", "-f", "-", *options,
+        return self.cluster.run_cli("apply", "-f", "-", *options, check=check,
                                     input=json.dumps({"vms": [self.build_declaration(host)]}))
 
     def migrate(self, host, *options, check=True):
