@@ -184,25 +184,38 @@ def check_refusals(record, statistics):
             yield flow.start, f"an error that is not a refusal: {flow}"
 
 
+def concerns_nodes(fault, *nodes):
+    return any(node in str(fault.arguments) for node in nodes)
+
+
 def can_delay_grants(fault):
-    return fault.method in ("drop_control_packets", "partition_from_controllers") or any(
-        node in str(fault.arguments) for node in ("leader", *CONTROLLERS, *BORDERS))
+    return (fault.method in ("drop_control_packets", "partition_from_controllers")
+            or concerns_nodes(fault, "leader", *CONTROLLERS, *BORDERS))
 
 
-def get_floor_deadline(record, client, disruption):
+def get_floor_deadline(record, client, disruption, protocol):
     """Returns when `client` must have its floor again: one quarantine after `disruption`, or after its address move.
 
     A fault of a controller or border can block the fence or restart those timers, until the client has a block again.
+    A fault of a border also pauses that block's probation, which only UDP waits for.
     """
-    first_success = min((flow.start for flow in record.flows if flow.client == client and flow.is_established
-                         and flow.start > disruption.end + REVOCATION_MARGIN), default=math.inf)
+    def find_first_success(*protocols):
+        return min((flow.start for flow in record.flows if flow.client == client and flow.protocol in protocols
+                    and flow.is_established and flow.start > disruption.end + REVOCATION_MARGIN), default=math.inf)
+
+    grant_time, probation_end = find_first_success("tcp", "udp", "icmp"), find_first_success("udp")
+
+    def can_delay_floor(fault):
+        return (fault.start <= grant_time and can_delay_grants(fault)
+                or protocol == "udp" and fault.start <= probation_end and concerns_nodes(fault, *BORDERS))
+
     is_address_move = any(event.field == "address" and event.client == client
                           and disruption.start <= event.start <= disruption.end
                           for event in record.get_events("assignment"))
     delay = (MAX_ADDRESS_MOVE_DURATION if is_address_move else QUARANTINE) + REVOCATION_MARGIN
     deadline = disruption.end + delay
     for event in record.get_events("round"):
-        if any(event.start <= fault.start <= min(event.end, deadline, first_success) and can_delay_grants(fault)
+        if any(event.start <= fault.start <= min(event.end, deadline) and can_delay_floor(fault)
                for fault in record.get_events("fault")):
             deadline = max(deadline, event.end + delay)
     return deadline
@@ -213,8 +226,10 @@ def check_floors(record, statistics):
     for client, flows in group_by(record.flows, lambda flow: flow.client).items():
         if record.clients[client].is_below_floor:
             statistics["flows_below_floor"] += len(flows)
-            exemptions = [(event.start, get_floor_deadline(record, client, event))
-                          for event in record.get_events("disruption") if client in event.clients]
+            exemptions = {protocol: [(event.start, get_floor_deadline(record, client, event, protocol))
+                                     for event in record.get_events("disruption") if client in event.clients]
+                          for protocol in {flow.protocol for flow in flows}}
             for flow in flows:
-                if flow.outcome == "refused" and all(flow.end < start or end < flow.start for start, end in exemptions):
+                if flow.outcome == "refused" and all(flow.end < start or end < flow.start
+                                                     for start, end in exemptions[flow.protocol]):
                     yield flow.start, f"refused below the floor: {flow}"

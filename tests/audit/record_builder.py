@@ -190,6 +190,13 @@ class RecordBuilder:
         self.add_event("disruption", clients=[1], start=98, end=99).add_event("round", start=100, end=104)
         return self.add_fault("kill_node", killed_node, "keep").add_result(1, 3000, 107, 107.1, "refused")
 
+    def add_refusal_after_grant(self, killed_node, refused_protocol="udp", served_protocol="tcp"):
+        """Client 1 opens a flow 2.5 s after its disruption. A round then kills `killed_node`, and it is refused."""
+        self.add_event("disruption", clients=[1], start=110, end=111).add_event("round", start=114, end=116)
+        self.add_event("fault", method="kill_node", arguments=[killed_node, "keep", 2], start=114, end=116)
+        self.add_flow(1, 2002, 1026, 113.5, served_protocol)
+        return self.add_result(1, 3000, 118, 118.1, "refused", protocol=refused_protocol)
+
     def add_paused_loss(self):
         return self.add_lossy_flow(21).add_pause(100.2, 104)
 

@@ -166,6 +166,11 @@ VIOLATIONS = {
     "silent_drop_after_own_fault": ("check_refusals", lambda builder: builder.add_timeout().add_event(
         "disruption", clients=[1], start=99, end=101)),
     "floor_missing_after_quarantine": ("check_floors", lambda builder: builder.add_late_refusal("host-2")),
+    "probation_paused_by_leader": ("check_floors", lambda builder: builder.add_refusal_after_grant("leader")),
+    "tcp_refused_in_paused_probation": ("check_floors", lambda builder: builder.add_refusal_after_grant(
+        BORDERS[1], refused_protocol="tcp")),
+    "udp_refused_after_probation": ("check_floors", lambda builder: builder.add_refusal_after_grant(
+        BORDERS[1], served_protocol="udp")),
     "border_diverges_again": ("check_convergence", lambda builder: builder.add_repair(2).add_divergence()),
     "lease_ends_before_hold": ("check_lease_ends", lambda builder: builder.add_lease_end(103.8)),
     "early_reissue_to_another_vm": ("check_lease_ends", lambda builder: builder.add_reissue("['vm-1']")),
@@ -282,6 +287,7 @@ PERMITTED_CHANGES = {
     "timeout_during_own_fault": lambda builder: builder.add_timeout().add_event(
         "disruption", clients=[1], start=99, end=102.1),
     "floor_missing_without_leader": lambda builder: builder.add_late_refusal("leader"),
+    "probation_paused_by_border": lambda builder: builder.add_refusal_after_grant(BORDERS[1]),
     "loss_while_router_cannot_withdraw_a_border": lambda builder: builder.add_lossy_flow(25).add_event(
         "stall", node="router", start=101, end=102).add_fault("kill_node", BORDERS[1], "keep"),
     "loss_while_router_cannot_add_a_repaired_border": lambda builder: builder.add_lossy_flow(25).add_event(
