@@ -143,10 +143,11 @@ void SocketReader::report_backlog(MonotonicTime start_time) {
   if (std::exchange(reported_expired_count_, expired_count) != expired_count) {
     core_.get_admission().record_shared_drop(/*syn_count=*/0, current_time);
   }
-  core_.get_admission().record_shared_read({start_time, current_time, has_backlog()}, [this] {
-    return tunnel_socket_.query_backlog_size() +
-           (link_socket_ != nullptr ? link_socket_->query_backlog_size() : 0);
-  });
+  core_.get_admission().record_shared_read(
+      cpu_wait_meter_.add_wait({start_time, current_time, has_backlog()}), [this] {
+        return tunnel_socket_.query_backlog_size() +
+               (link_socket_ != nullptr ? link_socket_->query_backlog_size() : 0);
+      });
 }
 
 bool SocketReader::has_backlog() const {

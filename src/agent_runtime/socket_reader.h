@@ -8,6 +8,7 @@
 #include "agent_runtime/batch_pacer.h"
 #include "agent_runtime/flood_filter.h"
 #include "fastpath/offload_expander.h"
+#include "io/cpu_wait_meter.h"
 #include "io/datagram/datagram_socket.h"
 #include "io/event_loop.h"
 
@@ -53,6 +54,7 @@ class SocketReader {
   BatchPacer link_pacer_;
   MonotonicTime last_tunnel_read_time_;
   std::uint64_t reported_expired_count_ = 0;
+  CpuWaitMeter cpu_wait_meter_;
   SynFilter syn_filter_;
   std::uint64_t dropped_syn_count_ = 0;
   fastpath::OffloadExpander offload_expander_;

@@ -157,7 +157,8 @@ void Worker::finish_batch() {
   tunnel_bundler_.flush();
   uplink_->flush();
   overload_guard_.record_read(
-      {batch_time_, get_border_time(), tunnel_socket_->has_backlog() || uplink_->has_backlog()},
+      cpu_wait_meter_.add_wait({batch_time_, get_border_time(),
+                                tunnel_socket_->has_backlog() || uplink_->has_backlog()}),
       [this] { return tunnel_socket_->query_backlog_size() + uplink_->query_backlog_size(); });
 }
 

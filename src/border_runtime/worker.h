@@ -9,6 +9,7 @@
 #include "border_runtime/stall_guard.h"
 #include "border_runtime/tun_uplink.h"
 #include "fastpath/offload_expander.h"
+#include "io/cpu_wait_meter.h"
 #include "io/datagram/datagram_socket.h"
 
 namespace blocknat::border {
@@ -57,6 +58,7 @@ class Worker {
   Bundler tunnel_bundler_{tunnel_sink_};
   Forwarder forwarder_;
   OverloadGuard overload_guard_;
+  CpuWaitMeter cpu_wait_meter_;
   fastpath::OffloadExpander offload_expander_;
   /// When the current batch began.
   MonotonicTime batch_time_;

@@ -14,7 +14,7 @@ void QueueMonitor::advance_episode(const Read& read) {
   const Read previous = std::exchange(last_read_, read);
   const bool continues_episode =
       is_in_episode_ && (previous.has_backlog || read.start_time < memory_end_time_);
-  if (read.end_time - read.start_time >= kSlowReadDuration) {
+  if (read.is_slow()) {
     memory_end_time_ = std::max(memory_end_time_, read.end_time + kSlowReadDuration);
   }
   is_in_episode_ = read.has_backlog || read.end_time < memory_end_time_;
@@ -23,7 +23,7 @@ void QueueMonitor::advance_episode(const Read& read) {
                                            std::min(read.end_time - start_time, kMaxReadInterval)
                                      : 0s;
   const bool has_waited = continues_episode && previous.has_backlog;
-  if (has_waited || read.has_backlog || read.end_time - read.start_time >= kSlowReadDuration) {
+  if (has_waited || read.has_backlog || read.is_slow()) {
     const MonotonicTime wait_start_time = has_waited ? previous.end_time : read.start_time;
     sample_backlog_duration_ += read.end_time - std::max(wait_start_time, sample_start_time_);
   }

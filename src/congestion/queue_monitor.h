@@ -27,6 +27,10 @@ class QueueMonitor {
     MonotonicTime end_time;
     /// Packets remain in the queue.
     bool has_backlog = false;
+    /// The time for which the reader was preempted. Fewer flows would not shorten it.
+    Duration cpu_wait_duration{};
+
+    bool is_slow() const { return end_time - start_time - cpu_wait_duration >= kSlowReadDuration; }
   };
 
   /// A backlog of `grace_period` is an overload.
@@ -35,8 +39,7 @@ class QueueMonitor {
   /// Called after each read. `query_size` returns the size of the queue in any unit, or 0 if that
   /// is unknown. It is called only during a backlog, and at most every kSizeInterval.
   void record_read(const Read& read, const std::invocable auto& query_size) {
-    if (!read.has_backlog && !is_in_episode_ && read.end_time - read.start_time < kSlowReadDuration)
-        [[likely]] {
+    if (!read.has_backlog && !is_in_episode_ && !read.is_slow()) [[likely]] {
       return;
     }
     advance_episode(read);

@@ -161,6 +161,18 @@ TEST(QueueMonitorTest, SlowReadsAreABacklogOnlyIfTheyFollowEachOther) {
   }
 }
 
+TEST(QueueMonitorTest, PreemptedReadsAreABacklogOnlyIfTheirOwnWorkIsSlow) {
+  for (const Duration cpu_wait_duration : {19ms, 10ms}) {
+    QueueMonitor monitor(200ms);
+    MonotonicTime time{100s};
+    for (int index = 0; index < 100; ++index, time += 20ms) {
+      monitor.record_read({time, time + 20ms, /*has_backlog=*/false, cpu_wait_duration},
+                          [] { return 0U; });
+    }
+    EXPECT_EQ(monitor.take_sample(time).is_lasting, cpu_wait_duration == 10ms);
+  }
+}
+
 TEST(QueueMonitorTest, DroppingAQueueDoesNotEndItsBacklog) {
   QueueMonitor monitor(200ms);
   MonotonicTime time{100s};

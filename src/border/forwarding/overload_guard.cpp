@@ -32,9 +32,7 @@ std::optional<std::uint64_t> find_first_packet_sender(tunnel::Frame frame) {
 void OverloadGuard::handle_backlog(const congestion::QueueMonitor::Read& read) {
   read_time_ = read.end_time;
   const bool is_lasting = monitor_.get_backlog_duration() >= kDropGracePeriod;
-  is_dropping_ = is_lasting &&
-                 (read.has_backlog ||
-                  read.end_time - read.start_time >= congestion::QueueMonitor::kSlowReadDuration);
+  is_dropping_ = is_lasting && (read.has_backlog || read.is_slow());
   if (is_lasting) {
     limits_.record_backlog(read_time_);
   }
