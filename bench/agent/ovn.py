@@ -54,7 +54,8 @@ def measure_first_reply_ms(router: Any, address: str) -> float:
     flow = ovn_flows.create_flow(guest)
     start_time = time.monotonic()
     region.run_nbctl(f"""lsp-add {guest.switch} {guest.name}
-        lsp-set-addresses {guest.name} '{guest.mac_address} {address}'""")
+        lsp-set-addresses {guest.name} '{guest.mac_address} {address}'
+        lsp-set-port-security {guest.name} '{guest.mac_address} {address}'""")
     while flow.client not in (readable := select.select([flow.client, flow.server], [], [], 0.002)[0]):
         assert time.monotonic() < start_time + TIMEOUT_SECONDS
         if readable:
@@ -78,15 +79,16 @@ def create_bound_ports(region: Any, port_count: int, ports_per_router: int) -> l
     region.cluster.run_cli("apply", "-f", "-", input=json.dumps({"hosts": [{"name": "idle", "underlay": "10.9.0.1"}]}))
     region.run_program(None, "ovn-sbctl", "chassis-add", "idle", "geneve", "10.9.0.1")
     routers, names = [], []
-    with region.interrupt_processes("paused", "northd"):
+    with region.interrupt_processes("dead", "northd"):
         for first_index in range(0, port_count, ports_per_router):
             routers.append(router := ovn_region.Router(region, has_uplink=False))
             router.add_subnet(2, "10.2.0.1/16")
             commands = []
             for index in range(2, 2 + min(ports_per_router, port_count - first_index)):
                 names.append(name := str(uuid.uuid4()))
-                commands.append(f"lsp-add {router.get_switch(2)} {name}\nlsp-set-addresses {name} "
-                                f"'{region.allocate_mac_address()} 10.2.{index // 256}.{index % 256}'")
+                addresses = f"'{region.allocate_mac_address()} 10.2.{index // 256}.{index % 256}'"
+                commands.append(f"lsp-add {router.get_switch(2)} {name}\nlsp-set-addresses {name} {addresses}\n"
+                                f"lsp-set-port-security {name} {addresses}")
             for start in range(0, len(commands), PORTS_PER_COMMAND):
                 region.run_nbctl("\n".join(commands[start:start + PORTS_PER_COMMAND]))
     region.wait_for_chassis()

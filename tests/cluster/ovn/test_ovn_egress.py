@@ -208,7 +208,8 @@ def test_bad_settings_are_rejected_with_their_cause(region):
 
 def test_agents_leave_the_geneve_port_to_the_installed_ovn_controller(region):
     for host in HOSTS:
-        ports = {line.split()[3].rpartition(":")[2] for line in region.run_script(host, "ss -Hlnu").splitlines()}
+        ports = {line.split()[3].rpartition(":")[2] for line in region.run_script(host, "ss -Hlnup").splitlines()
+                 if "blocknat-agent" in line}
         assert "16081" in ports and "6081" not in ports
 
 

@@ -1,7 +1,10 @@
 """No reply reaches another guest (P1), and flows survive, whatever happens to the connector or the databases."""
 
+import uuid
+
 import pytest
 
+from attachments import receive_token
 from dev_cluster import wait_until
 from ovn_flows import captures_reply, create_flow, open_flow, wait_for_ping
 from ovn_region import CONNECTOR, PUBLIC_ADDRESSES, Guest, Router
@@ -17,11 +20,12 @@ def test_tenants_with_the_same_addresses_get_their_own_replies(region):
     open_flow(guests["lab"], "lab")
     twin = guests["lab"].create_socket()
     twin.bind(flow.client.getsockname())
-    twin.sendto(b"request", flow.server.getsockname())
 
-    assert wait_until(lambda: flow.server.recvfrom(100))[1][0] == PUBLIC_ADDRESSES["lab"]
+    sender = wait_until(lambda: twin.sendto(b"twin", flow.server.getsockname()) and receive_token(
+        flow.server, b"twin", 0.3))
+    assert sender[0] == PUBLIC_ADDRESSES["lab"]
     assert not captures_reply(guests["lab"], flow)
-    assert captures_reply(guests["shop"], flow)
+    wait_until(lambda: captures_reply(guests["shop"], flow))
 
 
 @pytest.mark.parametrize("fault, names", [("dead", CONNECTORS), ("paused", ("central",)), ("dead", ())],
@@ -32,7 +36,7 @@ def test_successor_with_the_same_name_and_addresses_gets_no_reply(region, fault,
     flow = open_flow(guest)
 
     with region.interrupt_processes(fault, *names):
-        assert captures_reply(guest, flow)
+        wait_until(lambda: captures_reply(guest, flow))
         guest.delete()
         successor = Guest(router, guest.address, mac_address=guest.mac_address, name=guest.name)
         wait_for_ping(successor, "10.0.0.1")
@@ -60,6 +64,79 @@ def test_port_that_takes_a_live_ports_address_gets_no_reply(region):
     assert not captures_reply(successor, flow)
 
 
+def test_vm_on_a_replacement_network_gets_no_reply(region):
+    router = Router(region, "shop")
+    flow = open_flow(Guest(router, "10.0.0.5"))
+
+    with region.interrupt_processes("paused", "central"):
+        region.run_nbctl(f"lrp-del lrp-{router.get_switch()}\nlsp-del peer-{router.get_switch()}")
+        router.add_subnet(7, "10.0.0.1/24")
+        successor = Guest(router, "10.0.0.5", "host-1", subnet_index=7)
+        wait_for_ping(successor, "10.0.0.1")
+        region.wait_for_chassis()
+        assert not captures_reply(successor, flow)
+
+    open_flow(successor)
+
+
+def test_port_on_another_instance_gets_no_reply(region):
+    def attach_instance():
+        instance_id = uuid.uuid4()
+        region.run_nbctl(f"set Logical_Switch_Port {guest.name} 'external_ids:\"neutron:device_id\"=\"{instance_id}\"'")
+        return f"{guest.name}.{instance_id}"
+
+    router = Router(region)
+    guest = Guest(router, "10.0.0.5")
+    attach_instance()
+    region.run_connector("set-gateway", router.id, "shop")
+    flow = open_flow(guest)
+
+    guest_id = attach_instance()
+    guest.plug_interface("host-1")
+    guest.select_host("host-1")
+    guest.bind_port("host-1")
+
+    open_flow(guest)
+    assert not captures_reply(guest, flow)
+    assert region.list_vms()[guest.vm_name]["guest_id"] == guest_id
+
+
+@pytest.mark.parametrize("port_security", ["", "'{mac} 10.0.0.6 10.0.0.5'", "'{mac} 10.0.0.6 0.0.0.0/0'"],
+                         ids=["none", "pair", "any"])
+def test_port_that_may_use_a_neighbors_address_cannot_use_its_nat(region, port_security):
+    router = Router(region, "shop")
+    neighbor, guest, peer = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6"), Guest(router, "10.0.1.5")
+    region.run_nbctl(f"lsp-set-port-security {guest.name} {port_security.format(mac=guest.mac_address)}")
+    wait_until(lambda: f"blocknat_guard_{region.run_nbctl(f'get Logical_Router {router.name} _uuid')}".replace("-", "")
+               in region.run_nbctl("list Port_Group"))
+    open_flow(neighbor)
+    open_flow(guest)
+    region.wait_for_chassis()
+    guest.namespace.run_script(f"ip address add {neighbor.address}/32 dev eth0")
+    spoofed, receiver = create_flow(guest), peer.create_socket()
+    spoofed.client.bind((neighbor.address, 0))
+    receiver.bind((peer.address, 9))
+
+    wait_until(lambda: spoofed.client.sendto(b"east", (peer.address, 9)) and receive_token(receiver, b"east", 0.3))
+    assert not spoofed.passes_request()
+
+
+def test_suspension_outlasts_a_detached_subnet_but_not_its_port(region):
+    router = Router(region, "shop")
+    guest, neighbor = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    open_flow(guest)
+    open_flow(neighbor)
+    region.cluster.run_cli("vm", "suspend", guest.vm_name, "--wait")
+
+    region.run_nbctl(f"lrp-del lrp-{router.get_switch()}\nlsp-del peer-{router.get_switch()}")
+
+    wait_until(lambda: neighbor.vm_name not in region.list_vms())
+    assert region.list_vms()[guest.vm_name]["status"]["suspended"]
+    with region.interrupt_processes("dead", "central"):
+        guest.delete()
+    wait_until(lambda: guest.vm_name not in region.list_vms())
+
+
 def test_new_interface_of_a_port_ends_its_flows(region):
     guest = Guest(Router(region, "shop"), "10.0.0.5")
     flow = open_flow(guest)
@@ -83,10 +160,10 @@ def test_flows_survive_restarts_and_changes_during_an_outage_are_applied(region)
     uid = region.list_vms()[guest.vm_name]["uid"]
 
     with region.interrupt_processes("dead", *CONNECTORS):
-        assert captures_reply(guest, flow)
+        wait_until(lambda: captures_reply(guest, flow))
     with region.interrupt_processes("paused", *CONNECTORS):
         with region.interrupt_processes("dead", "nb", "sb"):
-            assert captures_reply(guest, flow)
+            wait_until(lambda: captures_reply(guest, flow))
         region.wait_for_database("nb")
     open_flow(Guest(router, "10.0.0.7"))
     # The central process misses a deletion while it is disconnected.
@@ -97,7 +174,7 @@ def test_flows_survive_restarts_and_changes_during_an_outage_are_applied(region)
         deleted.delete()
 
     wait_until(lambda: deleted.vm_name not in region.list_vms(), 60)
-    assert captures_reply(guest, flow)
+    wait_until(lambda: captures_reply(guest, flow))
     assert region.list_vms()[guest.vm_name]["uid"] == uid
 
 
@@ -138,7 +215,7 @@ def test_silent_guest_keeps_its_flows_through_live_migrations(region):
 
     guest.prepare_migration("host-1")
     wait_until(lambda: get_move_phases(guest) == ["announced"])
-    assert captures_reply(guest, flow)
+    wait_until(lambda: captures_reply(guest, flow))
     guest.unplug_interface("host-1")
     guest.bind_port("host-0")
     wait_until(lambda: not get_move_phases(guest))

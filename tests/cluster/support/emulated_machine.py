@@ -65,10 +65,10 @@ def build_package(directory):
     return package
 
 
-def ensure_image(package):
+def ensure_image(package, extra_packages=()):
     """Returns the cached directory of a kernel, an initrd, and a disk with the dependencies of `package`."""
     dependencies = subprocess.check_output(["dpkg-deb", "--field", package, "Depends"], text=True).split(",")
-    packages = sorted({*PACKAGES, *(dependency.split()[0] for dependency in dependencies)})
+    packages = sorted({*PACKAGES, *extra_packages, *(dependency.split()[0] for dependency in dependencies)})
     recipe = [packages, CONSOLE_SCRIPT, CONSOLE_UNIT, INITRD_HOOK, LIBVIRT_PROFILE_HOOK]
     key = hashlib.sha256(repr(recipe).encode()).hexdigest()[:16]
     directory = CACHE_DIRECTORY / "machines" / key

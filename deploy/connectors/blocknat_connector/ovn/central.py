@@ -10,14 +10,14 @@ from blocknat_connector.api import make_vm_name
 from blocknat_connector.commands import CommandError
 from blocknat_connector.ovn.database import Changes, Database, wait_for_updates
 from blocknat_connector.ovn.declarations import Chassis, Declarations, Guest
-from blocknat_connector.ovn.keys import GATEWAY_KEY, ROUTER_KEY
+from blocknat_connector.ovn.keys import DEVICE_ID_KEY, GATEWAY_KEY, ROUTER_KEY
 from blocknat_connector.ovn.northbound import Dependency, Northbound
-from blocknat_connector.ovn.topology import GuestPort, TopologyReader
+from blocknat_connector.ovn.topology import GuestPort, TopologyReader, get_port_id
 from blocknat_connector.ovn.transit import Transit
 
 LOCK_NAME = "blocknat_ovn"
 RETRY_DELAY_SECONDS = 1
-SOUTHBOUND_COLUMNS = {"Port_Binding": "logical_port chassis additional_chassis",
+SOUTHBOUND_COLUMNS = {"Port_Binding": "logical_port chassis additional_chassis external_ids",
                       "Chassis": "hostname encaps", "Encap": "ip"}
 
 
@@ -56,7 +56,7 @@ class Central:
 
         def run_worker() -> None:
             try:
-                self.declarations.reconcile_forever()
+                self.declarations.reconcile_forever(self.list_port_ids)
             except Exception as error:
                 worker.set_exception(error)
 
@@ -66,6 +66,11 @@ class Central:
             if not (self.is_active and (self.outdated_routers or self.northbound_database.changed_rows)):
                 wait_for_updates([self.northbound_database, self.southbound], timeout=RETRY_DELAY_SECONDS)
         worker.result()
+
+    def list_port_ids(self) -> set[str]:
+        """Any thread may call this."""
+        return {get_port_id(row_id, row["name"])
+                for row_id, row in self.northbound_database.rows["Logical_Switch_Port"].copy().items()}
 
     def reconcile_changes(self) -> None:
         self.northbound_database.run()
@@ -171,8 +176,10 @@ class Central:
             port, gateway = self.ports[name]
             vm_name = self.declarations.prefix + name
             if make_vm_name(vm_name) != vm_name:
-                vm_name = self.declarations.prefix + port.guest_id
+                vm_name = self.declarations.prefix + get_port_id(port.row_id, name)
             binding = self.southbound.rows["Port_Binding"][self.binding_ids[name]] if name in self.binding_ids else {}
+            if binding and binding["external_ids"].get(DEVICE_ID_KEY, "") != port.device_id:
+                binding = {}  # One database is behind, so this is the chassis of another instance.
             self.vm_names[name] = vm_name
             self.guests[vm_name] = Guest(port.guest_id, gateway, port.addresses,
                                          self.find_chassis(binding.get("chassis", [])),

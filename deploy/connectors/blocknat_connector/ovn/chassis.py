@@ -15,7 +15,6 @@ from blocknat_connector.commands import CommandError, FailureLog, run_command
 from blocknat_connector.devices import GUEST_ID_PREFIX, DeviceNotifications, Devices, get_gateway_mac_address
 from blocknat_connector.ovn.database import Changes, Database, NewRow, Row, wait_for_updates
 from blocknat_connector.ovn.keys import ADDRESS_KEY, GUEST_ID_KEY, IFACE_ID_KEY, ROUTER_KEY, ROUTER_MAC_ADDRESS
-from blocknat_connector.ovn.topology import UUID_PATTERN
 
 SWITCH_COLUMNS = {"Open_vSwitch": "external_ids", "SSL": "private_key certificate ca_cert",
                   "Bridge": "name ports datapath_type", "Port": "name interfaces",
@@ -25,6 +24,7 @@ SOUTHBOUND_COLUMNS = {"Port_Binding": "logical_port chassis additional_chassis o
 # The agent's end of a pair and the switch's. The rest of the name is the same.
 AGENT_PREFIX, SWITCH_PREFIX = "bnoa", "bnos"
 DEVICE_PATTERN = re.compile(f"({AGENT_PREFIX}|{SWITCH_PREFIX})[0-9a-f]{{11}}")
+GUEST_ID_PATTERN = re.compile(r"[0-9a-f.-]{36,73}")
 # Tells the agent that the switch passes a device's frames to one guest alone, so it need not probe for that guest.
 DEDICATED_PREFIX = "blocknat-dedicated."
 RETRY_DELAY_SECONDS = 1
@@ -70,11 +70,13 @@ class ChassisReconciler:
         self.update_conditions()  # The first snapshot must be complete, or the devices would be deleted.
         self.southbound.wait_until_current()
         logging.info("connected to the southbound database at %s", self.southbound.session_name())
-        retry_time = 0.0
+        retry_time, remotes = 0.0, get_switch_settings(self.switch).get("ovn-remote")
         with DeviceNotifications() as notifications:
             while True:
                 self.switch.run()
                 self.southbound.run()
+                if get_switch_settings(self.switch).get("ovn-remote") != remotes:
+                    raise CommandError("external_ids:ovn-remote has changed, so this process must restart")
                 has_changed = [self.switch.take_changed_rows(), self.southbound.take_changed_rows(),
                                notifications.discard_notifications(), time.monotonic() >= retry_time]
                 if any(has_changed):
@@ -115,11 +117,12 @@ class ChassisReconciler:
         attachments = {}
         for nat_port, binding in bindings.items():
             keys = binding["external_ids"]
-            if (iface_id := keys.get(IFACE_ID_KEY)) in interfaces and UUID_PATTERN.fullmatch(
+            if (iface_id := keys.get(IFACE_ID_KEY)) in interfaces and GUEST_ID_PATTERN.fullmatch(
                     keys.get(GUEST_ID_KEY, "")):
                 interface_id, interface = interfaces[iface_id]
                 # A new interface may have a new guest. It gets a new pair, which ends the flows.
-                suffix = hashlib.sha256(f"{nat_port} {keys.get(ROUTER_KEY)} {interface_id}".encode()).hexdigest()[:11]
+                identity = f"{nat_port} {keys.get(ROUTER_KEY)} {keys[GUEST_ID_KEY]} {interface_id}"
+                suffix = hashlib.sha256(identity.encode()).hexdigest()[:11]
                 attachments[suffix] = Attachment(
                     nat_port, keys[GUEST_ID_KEY], keys.get(ADDRESS_KEY, ""), (interface["mtu"] or [1500])[0],
                     iface_id in bindings and self.is_resident(bindings[iface_id]))

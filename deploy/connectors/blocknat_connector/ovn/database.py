@@ -1,6 +1,8 @@
 """A monitored copy of an OVSDB database as plain values, and transactions on it."""
 
+import contextlib
 import dataclasses
+import errno
 import os
 import time
 import uuid
@@ -52,22 +54,39 @@ def configure_tls(private_key: str, certificate: str, ca_certificate: str) -> No
     ovs.stream.Stream.ssl_set_ca_cert_file(ca_certificate)
 
 
+def request_schema(remote: str, name: str) -> Any:
+    deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
+    error, stream = ovs.stream.Stream.open_block(ovs.stream.Stream.open(remote), CONNECT_TIMEOUT_SECONDS * 1000)
+    if error:
+        raise ValueError(os.strerror(error))
+    with contextlib.closing(ovs.jsonrpc.Connection(stream)) as connection:
+        request = ovs.jsonrpc.Message.create_request("get_schema", [name])
+        connection.send(request)
+        while time.monotonic() < deadline:
+            connection.run()
+            error, reply = connection.recv()
+            if reply and reply.id == request.id:
+                if reply.error:
+                    raise ValueError("the server has no such database")
+                return reply.result
+            if error not in (0, errno.EAGAIN):
+                raise ValueError("the server has closed the connection")
+            poller = ovs.poller.Poller()
+            connection.wait(poller)
+            connection.recv_wait(poller)
+            poller.timer_wait(100)
+            poller.block()
+    raise ValueError(f"no answer within {CONNECT_TIMEOUT_SECONDS} s")
+
+
 def fetch_schema(remotes: str, name: str) -> Any:
     """Asks the servers, because their version may differ from that of any installed schema."""
     causes = []
     for remote in remotes.split(","):
         try:
-            error, stream = ovs.stream.Stream.open_block(ovs.stream.Stream.open(remote), CONNECT_TIMEOUT_SECONDS * 1000)
-        except (OSError, ValueError) as exception:
-            causes.append(f"{remote}: {exception}")
-            continue
-        if not error:
-            connection = ovs.jsonrpc.Connection(stream)
-            error, reply = connection.transact_block(ovs.jsonrpc.Message.create_request("get_schema", [name]))
-            connection.close()
-            if not error and not reply.error:
-                return reply.result
-        causes.append(f"{remote}: {os.strerror(error) if error > 0 else 'no such database'}")
+            return request_schema(remote, name)
+        except (OSError, ValueError) as error:
+            causes.append(f"{remote}: {error}")
     raise CommandError(f"cannot read the database {name}: {'; '.join(causes)}")
 
 
@@ -76,6 +95,9 @@ class Database(ovs.db.idl.Idl):  # type: ignore[misc]
 
     def __init__(self, remotes: str, name: str, columns: Mapping[str, str], leader_only: bool = False) -> None:
         """`columns` has the space-separated columns of each table."""
+        remotes = "".join(remotes.split())
+        if "ssl:" in remotes and not ovs.stream.Stream._SSL_private_key_file:
+            raise CommandError(f"{remotes} needs a private key, a certificate and a CA certificate")
         schema = fetch_schema(remotes, name)
         helper = ovs.db.idl.SchemaHelper(schema_json=schema)
         for table, names in columns.items():

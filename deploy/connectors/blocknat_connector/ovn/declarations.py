@@ -5,12 +5,11 @@ import logging
 import pathlib
 import threading
 import time
+from collections.abc import Callable
 
 from blocknat_connector.api import Api, Resource
 from blocknat_connector.commands import FailureLog
 
-# Marks the connector's VMs. The label selects their devices, so no device has this name.
-INTERFACE = "ovn-logical-port"
 VERIFICATION_INTERVAL_SECONDS = 60
 MIN_RETRY_DELAY_SECONDS = 0.2
 MAX_RETRY_DELAY_SECONDS = 10
@@ -35,16 +34,23 @@ class Guest:
     destination: Chassis | None
 
 
+def parse_port_id(guest_id: str) -> str:
+    return guest_id.partition(".")[0]
+
+
 class Declarations:
     """Calls the API on its own thread, so that an outage of the controllers does not delay the changes in OVN."""
 
     def __init__(self, api: Api, prefix: str, stamp_path: pathlib.Path) -> None:
         self.api = api
         self.prefix = prefix
+        # Marks this deployment's VMs, also if another's prefix starts with its own. No device has this name.
+        self.interface = f"{prefix}logical-port"
         self.stamp_path = stamp_path
         self.failures = FailureLog(logging.warning)
         self.has_new_guests = threading.Event()
         self.guests: dict[str, Guest] | None = None
+        self.list_port_ids: Callable[[], set[str]] = set
         self.host_names: set[str] = set()
         self.hosts_by_address: dict[str, str] = {}
         self.gateway_names: set[str] | None = None
@@ -54,7 +60,9 @@ class Declarations:
         self.guests = guests
         self.has_new_guests.set()
 
-    def reconcile_forever(self) -> None:
+    def reconcile_forever(self, list_port_ids: Callable[[], set[str]]) -> None:
+        """`list_port_ids` returns those of all of OVN's ports, with or without a gateway."""
+        self.list_port_ids = list_port_ids
         previous_guests: dict[str, Guest] | None = None
         verification_time, retry_delay = 0.0, MIN_RETRY_DELAY_SECONDS
         while True:
@@ -106,8 +114,13 @@ class Declarations:
         raise ValueError(f"no host has the name {chassis.hostname!r} or the address {' or '.join(chassis.addresses)}")
 
     def update_vms(self, guests: dict[str, Guest], vms: dict[str, Resource], failures: FailureLog) -> None:
-        stale_vms = [vm for name, vm in vms.items() if vm["interface"] == INTERFACE
-                     and (name not in guests or vm.get("guest_id") != guests[name].guest_id)]
+        stale_vms = [vm for name, vm in vms.items() if vm["interface"] == self.interface and (
+            name not in guests or parse_port_id(vm.get("guest_id", "")) != parse_port_id(guests[name].guest_id))]
+        if any(vm["status"].get("suspended") for vm in stale_vms):
+            # A tenant must not end a suspension by detaching the port or its subnet for a moment.
+            port_ids = self.list_port_ids()
+            stale_vms = [vm for vm in stale_vms if not (
+                vm["status"].get("suspended") and parse_port_id(vm.get("guest_id", "")) in port_ids)]
         causes = self.api.delete_vms(stale_vms)
         for vm in stale_vms:
             if vm["name"] not in causes:
@@ -126,14 +139,14 @@ class Declarations:
         for name, cause in causes.items():
             failures.add_failure(f"vm={name}", cause)
         for name, guest in guests.items():
-            if (vm := vms.get(name) or changed_vms.get(name) or {}) and vm["interface"] == INTERFACE and (
+            if (vm := vms.get(name) or changed_vms.get(name) or {}) and vm["interface"] == self.interface and (
                     guest.destination or vm.get("status", {}).get("moves")):
                 with failures.catch_failure(f"the migration of vm={name}"):
                     self.update_announcement(vm | changed_vms.get(name, {}), guest)
 
     def plan_vm(self, name: str, guest: Guest, current: Resource | None) -> Resource | None:
         """Returns the VM to apply, if any. It has the preconditions of `current`, and the operator's other keys."""
-        if current and current["interface"] != INTERFACE:
+        if current and current["interface"] != self.interface:
             raise ValueError(f"the name {name} belongs to a VM that someone else has declared")
         if self.gateway_names is not None and guest.gateway not in self.gateway_names:
             raise ValueError(f"the gateway {guest.gateway!r} does not exist")
@@ -141,14 +154,14 @@ class Declarations:
         if host is None:
             return None
         prefixes = {f"{address}/32" for address in guest.addresses[1:]}
-        if current and (current["gateway"], current["host"], current["address"], prefixes) == (
-                guest.gateway, host, guest.addresses[0],
+        if current and (current["gateway"], current["host"], current["address"], current.get("guest_id"), prefixes) == (
+                guest.gateway, host, guest.addresses[0], guest.guest_id,
                 {prefix if "/" in prefix else f"{prefix}/32" for prefix in current.get("additional_prefixes", [])}):
             return None
         # A new host with the same guest_id migrates the flows.
         return {**{key: value for key, value in (current or {}).items() if key != "status"},
                 "name": name, "gateway": guest.gateway, "host": host, "address": guest.addresses[0],
-                "additional_prefixes": sorted(prefixes), "interface": INTERFACE, "guest_id": guest.guest_id}
+                "additional_prefixes": sorted(prefixes), "interface": self.interface, "guest_id": guest.guest_id}
 
     def update_announcement(self, vm: Resource, guest: Guest) -> None:
         announced_hosts = {move["destination"] for move in vm.get("status", {}).get("moves", [])

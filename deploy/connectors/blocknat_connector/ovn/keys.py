@@ -8,5 +8,9 @@ GATEWAY_KEY = "blocknat:gateway"
 GUEST_ID_KEY = "blocknat:guest-id"
 ADDRESS_KEY = "blocknat:address"
 IFACE_ID_KEY = "blocknat:iface-id"
+# In those of a port group with an ACL: the hash of its match, so that a change replaces both.
+GUARD_KEY = "blocknat:guard"
+# In those of a VM's port and its binding: the instance to which Neutron has attached it.
+DEVICE_ID_KEY = "neutron:device_id"
 # Of the router on each transit switch. The agents take it for the guest's, so it must survive a migration.
 ROUTER_MAC_ADDRESS = "02:63:00:00:00:01"

@@ -68,6 +68,8 @@ def run_chassis(arguments: argparse.Namespace) -> None:
 
 def run_northbound_command(arguments: argparse.Namespace) -> None:
     if arguments.private_key or arguments.certificate or arguments.ca_cert:
+        if not (arguments.private_key and arguments.certificate and arguments.ca_cert):
+            raise ValueError("--private-key, --certificate and --ca-cert must be given together")
         configure_tls(arguments.private_key, arguments.certificate, arguments.ca_cert)
     database = Database(arguments.northbound, "OVN_Northbound", northbound.COLUMNS, leader_only=True)
     if arguments.command == "central":

@@ -61,6 +61,7 @@ class Settings:
                     warnings = TopologyReader(self.northbound, router_id, router).read_topology().warnings
                 except ValueError as error:
                     warnings = [f"keeps OVN's SNAT: {error}"]
-                entries.append((router["name"], transit.switch["external_ids"].get(GATEWAY_KEY, ""),
-                                len(transit.rows["Port_Group"]), warnings))
+                port_count = sum(row["type"] == "localport" for row in transit.rows["Logical_Switch_Port"].values())
+                entries.append((router["name"], transit.switch["external_ids"].get(GATEWAY_KEY, ""), port_count,
+                                warnings))
         return sorted(entries)

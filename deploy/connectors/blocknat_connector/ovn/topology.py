@@ -1,15 +1,17 @@
 """Reads which VMs are behind a logical router, and which of its traffic must stay with OVN. It performs no I/O."""
 
+import bisect
 import collections
 import dataclasses
-import functools
 import ipaddress
+import json
 import re
 import uuid
 from collections.abc import Iterable
 
+from blocknat_connector.ovn.addresses import ALL_ADDRESSES, parse_addresses, parse_networks, subtract_networks
 from blocknat_connector.ovn.database import Row
-from blocknat_connector.ovn.keys import ROUTER_KEY
+from blocknat_connector.ovn.keys import DEVICE_ID_KEY, ROUTER_KEY
 from blocknat_connector.ovn.northbound import Northbound
 
 TRANSIT_NETWORK = ipaddress.IPv4Network("169.254.64.0/18")
@@ -18,6 +20,20 @@ MAX_PORT_COUNT = TRANSIT_NETWORK.num_addresses - 4
 # A VM has an address and 16 additional prefixes.
 MAX_ADDRESS_COUNT = 17
 UUID_PATTERN = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
+MAC_PATTERN = re.compile(r"([0-9a-fA-F]{1,2}:){5}[0-9a-fA-F]{1,2}")
+
+
+def get_port_id(row_id: uuid.UUID, name: str) -> str:
+    """Neutron names a port with its ID. Any other name may pass to another tenant's port."""
+    return name if UUID_PATTERN.fullmatch(name) else str(row_id)
+
+
+def format_set(values: Iterable[object]) -> str:
+    return f"{{{', '.join(sorted(map(str, values)))}}}"
+
+
+def format_ports(names: Iterable[str]) -> str:
+    return format_set(map(json.dumps, names))
 
 
 @dataclasses.dataclass(frozen=True)
@@ -30,11 +46,16 @@ class GuestPort:
     iface_id: str
     addresses: tuple[str, ...]
     router_ports: tuple[str, ...]
+    device_id: str = ""
 
     @property
     def guest_id(self) -> str:
-        """Neutron names a port with its ID. Any other name may pass to another tenant's port."""
-        return self.name if UUID_PATTERN.fullmatch(self.name) else str(self.row_id)
+        """A port that is attached to another instance has another guest."""
+        port_id = get_port_id(self.row_id, self.name)
+        if not self.device_id:
+            return port_id
+        is_uuid = UUID_PATTERN.fullmatch(self.device_id)
+        return f"{port_id}.{self.device_id if is_uuid else uuid.uuid5(uuid.NAMESPACE_OID, self.device_id)}"
 
     @property
     def group_name(self) -> str:
@@ -52,28 +73,11 @@ class Topology:
     exemptions: set[str] = dataclasses.field(default_factory=set)
     # Sources in `subnets` that are not one guest port's, and so stay with OVN.
     unserved_sources: set[str] = dataclasses.field(default_factory=set)
+    # Matches the packets that the router sends to a VM's own switch.
+    reply_matches: set[str] = dataclasses.field(default_factory=set)
+    # For each port whose port security lets it use a neighbor's address, matches such packets to the internet.
+    guard_matches: dict[uuid.UUID, str] = dataclasses.field(default_factory=dict)
     warnings: list[str] = dataclasses.field(default_factory=list)
-
-
-@functools.lru_cache(maxsize=1 << 18)
-def parse_network(text: str) -> ipaddress.IPv4Network | None:
-    try:
-        return ipaddress.IPv4Network(text, strict=False)
-    except ValueError:
-        return None
-
-
-def parse_networks(texts: Iterable[str]) -> list[ipaddress.IPv4Network]:
-    """Returns the IPv4 addresses and prefixes among the words of `texts`."""
-    return [network for text in texts for word in re.split(r"[\s,]+", text)
-            if "." in word and (network := parse_network(word))]
-
-
-@functools.lru_cache(maxsize=1 << 18)
-def parse_addresses(text: str) -> tuple[tuple[int, str], ...]:
-    """Returns each IPv4 address of a port's `addresses` as a number and as text, without any prefix length."""
-    networks = parse_networks(word.partition("/")[0] for word in text.split())
-    return tuple((int(network.network_address), str(network.network_address)) for network in networks)
 
 
 def is_owned(row: Row) -> bool:
@@ -88,6 +92,8 @@ class TopologyReader:
         self.router_ports = [port for port in northbound.get_rows("Logical_Router_Port", router["ports"]).values()
                              if not is_owned(port)]
         self.topology = Topology()
+        self.internal_destinations = [network for port in self.router_ports
+                                      for network in parse_networks(port["networks"])]
 
     def read_topology(self) -> Topology:
         """Raises ValueError if the router cannot use blocknat."""
@@ -138,6 +144,7 @@ class TopologyReader:
                 uplinks |= {port["name"]: port for port in self.find_output_ports(route)
                             if is_gateway_port(port) or not self.has_guests(port)}
         self.topology.uplinks = set(uplinks)
+        self.internal_destinations += [prefix for prefix, _ in routes if prefix.prefixlen != 0]
         destinations = [network for port in uplinks.values() for network in parse_networks(port["networks"])]
         destinations += [prefix for prefix, route in routes if prefix.prefixlen != 0
                          and any(port["name"] in uplinks for port in self.find_output_ports(route))]
@@ -159,23 +166,61 @@ class TopologyReader:
 
     def read_switch(self, switch: Row, router_ports: list[Row]) -> None:
         subnets = [network for port in router_ports for network in parse_networks(port["networks"])]
+        if not subnets:
+            return
         self.topology.subnets |= set(map(str, subnets))
+        self.topology.reply_matches |= {
+            f"outport == {json.dumps(port['name'])} && eth.src == {mac_address} && ip4.dst == {network}"
+            for port in router_ports for mac_address in list_mac_addresses([port])
+            for network in parse_networks(port["networks"])}
         ranges = [range(int(subnet.network_address), int(subnet.broadcast_address) + 1) for subnet in subnets]
         router_port_names = tuple(sorted(port["name"] for port in router_ports))
+        served_numbers: list[int] = []
+        unconfined_ports: dict[uuid.UUID, Row] = {}
         for row_id, port in self.northbound.get_rows("Logical_Switch_Port", switch["ports"]).items():
-            addresses = tuple(dict.fromkeys(
-                address for text in port["addresses"] + port["dynamic_addresses"]
-                for number, address in parse_addresses(text) if any(number in numbers for numbers in ranges)))
-            guest_port = GuestPort(row_id, port["name"], (port["parent_name"] or [port["name"]])[0], addresses,
-                                   router_port_names)
+            addresses = {address: number for text in port["addresses"] + port["dynamic_addresses"]
+                         for number, address in parse_addresses(text) if any(number in numbers for numbers in ranges)}
+            guest_port = GuestPort(row_id, port["name"], (port["parent_name"] or [port["name"]])[0], tuple(addresses),
+                                   router_port_names, port["external_ids"].get(DEVICE_ID_KEY, ""))
             if port["type"] == "" and addresses and self.is_servable(guest_port):
                 self.topology.guest_ports.append(guest_port)
+                served_numbers += [number for address, number in addresses.items()
+                                   if f"ip4.src == {address}/32" not in self.topology.exemptions]
             else:
                 self.topology.unserved_sources.update(f"{address}/32" for address in addresses)
-            if port["port_security"] != port["addresses"]:
-                self.topology.unserved_sources.update(
-                    {str(source) for source in parse_networks(port["port_security"])}
-                    - {f"{address}/32" for address in addresses})
+            if port["type"] == "" and (port["port_security"] != port["addresses"] or not addresses):
+                unconfined_ports[row_id] = port
+        self.read_address_pairs(unconfined_ports, sorted(served_numbers), subnets, router_ports)
+
+    def read_address_pairs(self, ports: dict[uuid.UUID, Row], served_numbers: list[int],
+                           subnets: list[ipaddress.IPv4Network], router_ports: list[Row]) -> None:
+        """The router no longer knows a packet's port, so it would pass a neighbor's address to that neighbor's NAT
+        port. `served_numbers` are the sorted addresses that have one."""
+        def is_served(network: ipaddress.IPv4Network) -> bool:
+            return (bisect.bisect_left(served_numbers, int(network.network_address))
+                    != bisect.bisect_right(served_numbers, int(network.broadcast_address)))
+
+        guarded_ports = {}
+        for row_id, port in ports.items():
+            own_networks = parse_networks(address for text in port["addresses"] + port["dynamic_addresses"]
+                                          for _, address in parse_addresses(text))
+            # An entry without an IP address, like no entry, allows every one.
+            allowed = {network for entry in port["port_security"] or [""] for network in (
+                parse_networks([entry]) if len(entry.split()) > 1 else [ALL_ADDRESSES])} - set(own_networks)
+            self.topology.unserved_sources.update(str(network) for network in allowed if not is_served(network)
+                                                  and any(map(network.overlaps, subnets)) and network != ALL_ADDRESSES)
+            if any(map(is_served, allowed)):
+                guarded_ports[row_id] = own_networks
+        mac_addresses = list_mac_addresses(router_ports)
+        if not (guarded_ports and mac_addresses and (
+                destinations := subtract_networks([ALL_ADDRESSES], self.internal_destinations))):
+            return
+        sources = subtract_networks(subnets, (network for network in parse_networks(self.topology.unserved_sources)
+                                              if not is_served(network)))
+        is_egress = f"eth.dst == {format_set(mac_addresses)} && ip4.dst == {format_set(destinations)}"
+        for row_id, own_networks in guarded_ports.items():
+            if foreign_sources := subtract_networks(sources, own_networks):
+                self.topology.guard_matches[row_id] = f"{is_egress} && ip4.src == {format_set(foreign_sources)}"
 
     def is_servable(self, port: GuestPort) -> bool:
         groups = self.northbound.find_rows("Port_Group", "group_name", port.group_name).values()
@@ -202,3 +247,7 @@ class TopologyReader:
 
 def is_gateway_port(router_port: Row) -> bool:
     return bool(router_port["gateway_chassis"] or router_port["ha_chassis_group"])
+
+
+def list_mac_addresses(router_ports: list[Row]) -> list[str]:
+    return [port["mac"] for port in router_ports if MAC_PATTERN.fullmatch(port["mac"])]

@@ -8,18 +8,20 @@ that deletes the port or changes its address. So no state of the connector can p
 """
 
 import collections
-import json
+import hashlib
 import uuid
-from collections.abc import Iterable
 
 from blocknat_connector.devices import get_gateway_mac_address
-from blocknat_connector.ovn.database import Changes, Row
-from blocknat_connector.ovn.keys import ADDRESS_KEY, GUEST_ID_KEY, IFACE_ID_KEY, ROUTER_KEY, ROUTER_MAC_ADDRESS
+from blocknat_connector.ovn.database import Changes, NewRow, Row
+from blocknat_connector.ovn.keys import (ADDRESS_KEY, GUARD_KEY, GUEST_ID_KEY, IFACE_ID_KEY, ROUTER_KEY,
+                                         ROUTER_MAC_ADDRESS)
 from blocknat_connector.ovn.northbound import Northbound
-from blocknat_connector.ovn.topology import MAX_PORT_COUNT, TRANSIT_NETWORK, GuestPort, Topology, is_owned
+from blocknat_connector.ovn.topology import (MAX_PORT_COUNT, TRANSIT_NETWORK, GuestPort, Topology, format_ports,
+                                             format_set, is_owned)
 
 # These are the lowest, so that the operator's own policies prevail.
-DROP_PRIORITY, UNSERVED_PRIORITY, REROUTE_PRIORITY, EXEMPTION_PRIORITY = range(1, 5)
+DROP_PRIORITY, ALLOW_PRIORITY, REROUTE_PRIORITY, EXEMPTION_PRIORITY = range(1, 5)
+MAX_ACL_PRIORITY = 32767
 ROUTER_ADDRESS, UNUSED_NEXT_HOP = str(TRANSIT_NETWORK[1]), str(TRANSIT_NETWORK[2])
 # For each table, the table and the column that refer to its rows.
 PARENT_COLUMNS = {
@@ -35,7 +37,7 @@ COMPARED_COLUMNS = {
     "Logical_Router_Policy": ("priority", "match", "action", "nexthops"),
     "Logical_Switch_Port": ("name", "type", "addresses", "options", "external_ids"),
     "ACL": ("direction", "priority", "match", "action"),
-    "Port_Group": ("name", "ports"),
+    "Port_Group": ("name", "ports", "external_ids"),
 }
 
 
@@ -47,14 +49,6 @@ def make_nat_port_name(port: GuestPort) -> str:
     return f"blocknat-nat-{port.row_id}"
 
 
-def format_set(values: Iterable[str]) -> str:
-    return f"{{{', '.join(sorted(values))}}}"
-
-
-def format_ports(names: Iterable[str]) -> str:
-    return format_set(map(json.dumps, names))
-
-
 def make_row_key(table: str, row: Row) -> tuple[object, ...]:
     """Ignores the keys that Neutron or ovn-northd add to a map."""
     def freeze(value: object) -> object:
@@ -62,7 +56,7 @@ def make_row_key(table: str, row: Row) -> tuple[object, ...]:
             return frozenset(item for item in value.items() if item[0].startswith(("blocknat:", "router-port")))
         return tuple(value) if isinstance(value, list) else value
 
-    return (table, *(freeze(row[column]) for column in COMPARED_COLUMNS[table]))
+    return (table, bool(row.get("acls")), *(freeze(row[column]) for column in COMPARED_COLUMNS[table]))
 
 
 class Transit:
@@ -148,17 +142,27 @@ class Transit:
         add_acl(1, "eth.type == 0x800 || eth.type == 0x806", "drop")
         add_acl(2, f'inport == "{name}-peer"', "allow")
         add_policy(DROP_PRIORITY, f'ip4 && outport == "{name}"', "drop")
+        # Another network with the same addresses may replace a VM's.
+        add_policy(DROP_PRIORITY, f'ip4 && inport == "{name}"', "drop")
+        for match in topology.reply_matches:
+            add_policy(ALLOW_PRIORITY, f'inport == "{name}" && {match}', "allow")
+        for port_id, match in topology.guard_matches.items():
+            group_name = f"blocknat_guard_{self.router_id.hex}_{port_id.hex}"
+            acl = NewRow("ACL", {"direction": "from-lport", "priority": MAX_ACL_PRIORITY, "action": "drop",
+                                 "match": f"inport == @{group_name} && {match}"})
+            rows["Port_Group"].append({"name": group_name, "ports": [port_id], "acls": acl,
+                                       "external_ids": owner | {GUARD_KEY: hashlib.sha256(match.encode()).hexdigest()}})
         if topology.uplinks:
             is_uplink = f"outport == {format_ports(topology.uplinks)}"
             if topology.subnets:  # A new port must not bypass the gateway's rules through OVN's SNAT.
                 add_policy(DROP_PRIORITY, f"{is_uplink} && ip4.src == {format_set(topology.subnets)}", "drop")
             for source in topology.unserved_sources:
-                add_policy(UNSERVED_PRIORITY, f"{is_uplink} && ip4.src == {source}", "allow")
+                add_policy(ALLOW_PRIORITY, f"{is_uplink} && ip4.src == {source}", "allow")
             for exemption in topology.exemptions:
                 add_policy(EXEMPTION_PRIORITY, f"{is_uplink} && {exemption}", "allow")
         for port, next_hop in self.assign_next_hops(topology).items():
             nat_port_name, address_set = make_nat_port_name(port), f"${port.group_name}_ip4"
-            rows["Port_Group"].append({"name": port.group_name, "ports": [port.row_id]})
+            rows["Port_Group"].append({"name": port.group_name, "ports": [port.row_id], "external_ids": owner})
             rows["Logical_Switch_Port"].append({
                 "name": nat_port_name, "type": "localport", "options": {},
                 "addresses": [f"{get_gateway_mac_address(port.addresses[0])} {next_hop}"],
