@@ -4,6 +4,22 @@
 #include <utility>
 
 namespace blocknat::agent {
+namespace {
+
+/// Each heartbeat renews the refusals, so they do not outlast the agent for long.
+constexpr Duration kIsolationLifetime = 2500ms;
+
+std::uint64_t count_replies(nat::Translator& translator) {
+  std::uint64_t reply_count = 0;
+  translator.update_limits([&](const flow::VmState& state, flow::VmLimits& /*limits*/) {
+    for (const flow::TrafficCounters& lane : state.traffic) {
+      reply_count += flow::load_shared(lane.packets[static_cast<int>(flow::Direction::Inbound)]);
+    }
+  });
+  return reply_count;
+}
+
+}  // namespace
 
 void ReplyLossTracker::handle_heartbeat(HostId host_id, const proto::HostConfig& config,
                                         std::uint64_t reply_count, MonotonicTime current_time) {
@@ -31,6 +47,32 @@ void ReplyLossTracker::handle_heartbeat(HostId host_id, const proto::HostConfig&
     translator_.record_inbound_loss(AddressMonitor::kMaxProbeInterval, current_time);
   }
   check_reply_paths(host_id, heartbeat.reuse_delay, current_time);
+  isolation_.record_reply_count(count_replies(translator_), current_time);
+  update_isolation(current_time);
+}
+
+void ReplyLossTracker::update_isolation(MonotonicTime current_time) {
+  isolation_.record_paths({.border_count = borders_.get_border_count(),
+                           .forwarding_border_count = borders_.count_forwarding_borders(),
+                           .are_addresses_unreachable = addresses_.are_all_unreachable()},
+                          current_time);
+  // Without a lease, the refusal has a more specific reason.
+  const bool is_isolated = isolation_.is_isolated(current_time) && !leases_.get_leases().empty();
+  if (std::exchange(is_isolated_, is_isolated) || is_isolated) {
+    const std::uint64_t end_ns =
+        is_isolated ? (current_time + kIsolationLifetime).time_since_epoch().count() : 0;
+    translator_.update_limits([=](const flow::VmState& /*state*/, flow::VmLimits& limits) {
+      flow::store_shared(limits.isolation_end_ns, end_ns);
+    });
+  }
+}
+
+void ReplyLossTracker::handle_stall(Duration duration) {
+  translator_.postpone_expiry(duration);
+  // Short stalls recur on a busy host, and must not end its refusals.
+  if (!is_isolated_) {
+    isolation_.handle_stall();
+  }
 }
 
 void ReplyLossTracker::check_reply_paths(HostId host_id, Duration reuse_delay,
@@ -63,6 +105,9 @@ bool ReplyLossTracker::handle_probe_answer(Ipv4Address source, const tunnel::Add
   }
   borders_.record_router_use(source);
   translator_.set_address_reachable(probe.public_address, /*is_reachable=*/true, current_time);
+  if (is_isolated_) {
+    update_isolation(current_time);
+  }
   return !had_answer;
 }
 
@@ -77,6 +122,7 @@ void ReplyLossTracker::handle_border_change(MonotonicTime current_time) {
     translator_.postpone_expiry(std::min(current_time - last_reply_time, kMaxDetectionDelay));
   }
   translator_.set_borders_reachable(are_borders_reachable_, current_time);
+  update_isolation(current_time);
 }
 
 void ReplyLossTracker::handle_tunnel_loss(Duration duration,

@@ -7,13 +7,15 @@
 #include "agent/overload/flood_limiter.h"
 #include "agent/paths/address_monitor.h"
 #include "agent/paths/border_monitor.h"
+#include "agent/paths/isolation_detector.h"
 #include "agent/paths/reply_path_monitor.h"
 #include "base/hash.h"
 
 namespace blocknat::agent {
 
 /// Tells one host's Translator the time in which replies could not arrive, which counts toward no
-/// timeout, hold or probation (S10, S11). Nothing else does.
+/// timeout, hold or probation (S10, S11). Nothing else does. While none can arrive, it also has new
+/// connections refused.
 ///
 /// A stream that its VM has heard has a long hold, and does not depend on this. It serves the idle
 /// timeouts, so that an outage resets no connection (P4), and the peers that no VM has heard as a
@@ -39,7 +41,7 @@ class ReplyLossTracker {
   /// Call it when BorderMonitor::get_generation has changed.
   void handle_border_change(MonotonicTime current_time);
   /// Call it first after the process has not run for `duration`.
-  void handle_stall(Duration duration) { translator_.postpone_expiry(duration); }
+  void handle_stall(Duration duration);
   /// The tunnel socket has dropped packets in the last `duration`: those to `ports`, or else any.
   void handle_tunnel_loss(Duration duration, const std::optional<LimitedPorts>& ports,
                           MonotonicTime current_time);
@@ -58,6 +60,8 @@ class ReplyLossTracker {
   void check_unrouted_leases(MonotonicTime current_time);
   /// The router still uses a failed border, or nothing arrives from beyond the router.
   void check_reply_paths(HostId host_id, Duration reuse_delay, MonotonicTime current_time);
+  /// Starts, renews or ends the refusals of an isolated host.
+  void update_isolation(MonotonicTime current_time);
   /// Returns the addresses of the leases that are committed and that the translator has. Borders
   /// drop the packets of other leases, so no outage can hide a reply to those: the holds on the
   /// remaining addresses are set to run without probes.
@@ -68,6 +72,8 @@ class ReplyLossTracker {
   const LeaseReconciler& leases_;
   AddressMonitor addresses_;
   ReplyPathMonitor reply_paths_;
+  IsolationDetector isolation_;
+  bool is_isolated_ = false;
   bool are_borders_reachable_ = true;
   /// The leases that a border lacked at the last heartbeat, and that heartbeat's time.
   std::set<LeaseId> unrouted_lease_ids_;

@@ -7,9 +7,18 @@ namespace {
 
 constexpr std::size_t kMinCleanupThreshold = 1024;
 
-bool has_unfenced_lease(const LeaseMap& leases, HostId host_id) {
-  return std::ranges::any_of(leases.get_host_blocks(host_id), [](const HostBlock& block) {
-    return block.state == BlockState::Leased || block.state == BlockState::Fencing;
+/// Returns whether a VM that is no longer declared on the host has a lease there that is unfenced.
+bool has_unfenced_lease(const ClusterState& state, HostId host_id) {
+  const ResourceSet& resources = state.get_resources();
+  const auto vms = resources.list_vms(resources.get_host_vm_uids(host_id.get_value()));
+  const auto has_departed = [&](VmId vm_id) {
+    return vm_id.is_valid() &&
+           std::ranges::count(vms, vm_id.get_value(), &proto::Vm::attachment_id) == 0;
+  };
+  const LeaseMap& leases = state.get_leases();
+  return std::ranges::any_of(leases.get_host_blocks(host_id), [&](const HostBlock& block) {
+    return block.state != BlockState::Quarantined &&
+           std::ranges::any_of(leases.get_owners(block), has_departed);
   });
 }
 
@@ -25,7 +34,7 @@ bool may_use_older_config(controller::ControlPlane& control_plane, HostId host_i
   const bool is_declared =
       state.get_resources().get_hosts().find_by_uid(host_id.get_value()) != nullptr;
   // An equal config digest proves nothing: the last report may be from before the VM's arrival.
-  return (is_declared && status.is_connected) || has_unfenced_lease(state.get_leases(), host_id);
+  return (is_declared && status.is_connected) || has_unfenced_lease(state, host_id);
 }
 
 VmDepartures::VmDepartures(controller::ControlPlane& control_plane)

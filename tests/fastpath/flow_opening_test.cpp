@@ -110,6 +110,19 @@ TEST_P(FlowOpeningTest, RefusesAboveTheFlowLimit) {
   expect_refusal(3, nat::RefusalReason::VmFlowLimit);
 }
 
+TEST_P(FlowOpeningTest, RefusesWhileTheHostIsIsolatedAndNoLonger) {
+  start_agent();
+  const auto set_isolation_end = [&](MonotonicTime time) {
+    agent_->translator.update_limits([=](const flow::VmState& /*state*/, flow::VmLimits& limits) {
+      limits.isolation_end_ns = time.time_since_epoch().count();
+    });
+  };
+  set_isolation_end(get_monotonic_time() + 1h);
+  expect_refusal(1, nat::RefusalReason::NoBorder);
+  set_isolation_end(get_monotonic_time() - 1s);
+  EXPECT_TRUE(opens_flow(1));
+}
+
 TEST_P(FlowOpeningTest, RefusesAPrivateDestination) {
   start_agent();
   expect_refusal(1, nat::RefusalReason::ForbiddenDestination, {Ipv4Address(10, 9, 9, 9), 80});

@@ -39,6 +39,11 @@ inline bool is_destination_denied(const VmState& vm, const Key& key) {
   return limits == nullptr || take_overload_token(*limits, context.time_ns);
 }
 
+[[gnu::always_inline]] inline bool is_host_isolated(const Context& context) {
+  const VmLimits* const limits = find_vm_limits(context);
+  return limits != nullptr && context.time_ns < load_shared(limits->isolation_end_ns);
+}
+
 /// Returns 0 and sets `context.refusal_reason` unless the VM may open the flow in `context.key`.
 BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
   const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
@@ -57,6 +62,8 @@ BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
              load_shared(vm->rate_limiter_full_ns) + vm->connection_interval_ns >
                  context->time_ns + kRateBurstNs) {
     context->refusal_reason = RefusalReason::VmRateLimit;
+  } else if (is_host_isolated(*context)) {
+    context->refusal_reason = RefusalReason::NoBorder;
   } else if (!admit_during_overload(*context)) {
     context->refusal_reason = RefusalReason::Overloaded;
   } else {

@@ -161,6 +161,9 @@ FlowDecision resolve_outbound_flow(FlowAccessor auto flows, Context& context, Vm
     if ((context.flow.control.flags & kHasUnansweredStalePeer) != 0 && !flows.can_defer_packet()) {
       return refuse_flow(context, vm, RefusalReason::AgentDown);
     }
+    if (is_host_isolated(context)) {
+      return refuse_flow(context, vm, RefusalReason::NoBorder);
+    }
     // The SYNs that an overload has dropped return together, and would renew it.
     return admit_during_overload(context) ? FlowDecision::Forward
                                           : refuse_flow(context, vm, RefusalReason::Overloaded);

@@ -32,6 +32,8 @@ enum class RefusalReason : uint8_t {
   ControllersOutdated,
   /// Like PoolExhausted, where ports of the VM have long holds of other guests' streams.
   StreamHold,
+  /// The host reaches no border from which a reply could come.
+  NoBorder,
   Count,
 };
 

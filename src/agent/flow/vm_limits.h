@@ -38,6 +38,8 @@ struct alignas(64) VmLimits {
   uint64_t overload_end_ns;
   /// The time for which the VM can save up flows, and then open them at once.
   uint64_t overload_burst_ns;
+  /// Until then, new flows are refused with RefusalReason::NoBorder.
+  uint64_t isolation_end_ns;
 
   // Written by the packet paths.
   alignas(64) uint64_t next_flow_ns;

@@ -6,10 +6,12 @@ namespace blocknat::flow {
 
 std::string_view to_string(RefusalReason reason) {
   constexpr std::string_view kNames[] = {
-      "pool_exhausted",        "control_plane_down", "grant_timeout",        "pending_queue_full",
-      "vm_port_limit",         "vm_flow_limit",      "vm_rate_limit",        "flow_table_full",
-      "forbidden_destination", "overloaded",         "block_probation",      "agent_down",
-      "vm_suspended",          "denied_destination", "controllers_outdated", "stream_hold"};
+      "pool_exhausted",     "control_plane_down", "grant_timeout",
+      "pending_queue_full", "vm_port_limit",      "vm_flow_limit",
+      "vm_rate_limit",      "flow_table_full",    "forbidden_destination",
+      "overloaded",         "block_probation",    "agent_down",
+      "vm_suspended",       "denied_destination", "controllers_outdated",
+      "stream_hold",        "no_border"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(RefusalReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }

@@ -13,7 +13,10 @@ using LimitUpdater = std::function<void(const flow::VmState&, flow::VmLimits&)>;
 /// Returns `&limits` if one of them is in force, and otherwise null: the value of
 /// flow::TableView::limits, so that the packets of a VM without limits read no further cache line.
 inline flow::VmLimits* get_active_limits(flow::VmLimits& limits, std::uint64_t time_ns) {
-  return limits.has_bandwidth_limit || time_ns < limits.overload_end_ns ? &limits : nullptr;
+  return limits.has_bandwidth_limit || time_ns < limits.overload_end_ns ||
+                 time_ns < limits.isolation_end_ns
+             ? &limits
+             : nullptr;
 }
 
 /// Returns true, and counts a drop, if a tracked packet of `length` exceeds a bandwidth limit.

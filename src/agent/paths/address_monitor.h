@@ -56,6 +56,10 @@ class AddressMonitor {
   void inherit_answer(bool has_answer) { has_answer_ = has_answer; }
 
   std::size_t count_unreachable_addresses() const;
+  /// Returns false unless has_answer.
+  bool are_all_unreachable() const {
+    return has_answer_ && !addresses_.empty() && count_unreachable_addresses() == addresses_.size();
+  }
   /// Returns none unless has_answer, because the router may drop the probes alone.
   std::vector<Ipv4Address> list_dropped_addresses() const;
   /// Returns true if replies arrive although no probe ever has. Idle timeouts then continue, but

@@ -11,7 +11,6 @@ namespace {
 
 /// After a round with fewer answers, echoes go to kEchoBurstSize hosts instead of one.
 constexpr std::uint32_t kMinAnsweredPercent = 75;
-constexpr std::size_t kEchoBurstSize = 16;
 /// While most agents are silent, one of this many rounds asks the hosts' kernel programs instead,
 /// which deliver replies without an agent.
 constexpr std::uint64_t kRoundsPerKernelRound = 4;

@@ -45,12 +45,13 @@ void SharedState::record_echo(HostId host_id) {
 
 std::uint32_t SharedState::finish_echo_round() {
   const std::scoped_lock lock(mutex_);
-  observations_.reach_percent = echo_window_.get_answered_percent();
+  observations_.reach_percent = echo_window_.finish_round();
   if (is_most_hosts(observations_.reach_percent)) {
     kernel_echo_window_ = {};
   }
-  observations_.kernel_reach_percent = kernel_echo_window_.get_answered_percent();
-  return echo_window_.get_answered_percent(1);
+  observations_.kernel_reach_percent = kernel_echo_window_.finish_round();
+  return echo_window_.needs_samples() ? observations_.reach_percent
+                                      : echo_window_.get_answered_percent(1);
 }
 
 HostObservations SharedState::get_observations() const {

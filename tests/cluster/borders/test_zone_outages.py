@@ -9,7 +9,7 @@ from scapy.layers.dns import DNS, DNSQR
 from api_session import ApiSession
 from audit.underlay import Underlay
 from dev_cluster import wait_until
-from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_connected
+from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_connected, is_refused
 
 ZONES = "abc"
 EVACUATED_VMS = [f"evacuated-{index}" for index in range(4)]
@@ -106,8 +106,10 @@ def test_vms_leave_a_partitioned_zone_without_an_operator_and_its_other_flows_co
         region.wait_for_outage()
         region.assert_flows_continue(region.other_zones)
         assert region.evacuate_vms()
+        wait_until(lambda: is_refused(cluster, f"resident-{region.zone}"), timeout=25)
         for vm_name in EVACUATED_VMS:
             region.wait_for_service(vm_name, timeout=120)
+        region.declare_evacuated_vms(region.other_zones * 2)
         assert f"Zone:         {region.zone} is down: 0/1 controllers" in cluster.run_cli("status").stdout
 
     region.wait_for_return()

@@ -1,6 +1,7 @@
 """TCP connections from VMs to the internet namespace, with both ends held by the test."""
 
 import concurrent.futures
+import errno
 import os
 import socket
 
@@ -28,6 +29,13 @@ class TcpServer:
             return pairs
 
         return self.cluster.call_in(vm_name, connect_all)
+
+
+def is_refused(cluster, vm_name):
+    """Returns whether a connection is refused at once. Use it while no reply can come from the server."""
+    with cluster.create_socket(vm_name) as client:
+        client.settimeout(0.5)
+        return client.connect_ex((SERVER_ADDRESS, 9)) == errno.ECONNREFUSED
 
 
 def format_endpoint(address):
