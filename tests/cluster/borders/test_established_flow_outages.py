@@ -76,6 +76,12 @@ def count_leased_blocks(cluster):
     return cluster.run_cli("get", "leases", "--host", "host-0").stdout.count("leased")
 
 
+def list_lease_owners(cluster):
+    """The owner of a deleted VM's lease is an empty string."""
+    leases = cluster.get_json("get", "leases", "--host", "host-0")["leases"]
+    return {",".join(filter(None, lease["vms"])) for lease in leases if lease["state"] == "leased"}
+
+
 @pytest.fixture
 def kernel_flow(cluster):
     if not cluster.get_metric("host-0", "blocknat_fast_path_enabled"):
@@ -94,7 +100,7 @@ def test_idle_flow_survives_a_pause_of_its_agent_beyond_host_timeout(cluster, ke
     assert kernel_flow.is_alive()
 
 
-@pytest.mark.parametrize("fault", ["partition", "vm_deletion"])
+@pytest.mark.parametrize("fault", ["partition", "vm_suspension", "vm_deletion"])
 def test_host_with_a_dead_agent_keeps_its_leases_until_a_further_fault(cluster, kernel_flow, fault):
     cluster.run_cli("dev", "kill", "host-0")
     kernel_flow.run_traffic(2 * HOST_TIMEOUT)
@@ -102,8 +108,12 @@ def test_host_with_a_dead_agent_keeps_its_leases_until_a_further_fault(cluster, 
 
     if fault == "partition":
         connect_nodes(cluster, ["host-0"], "partition")
+    elif fault == "vm_suspension":
+        cluster.run_cli("vm", "suspend", "vm-0", "--yes")
     else:
         cluster.run_cli("delete", "vm", "vm-0", "--yes")
 
-    wait_until(lambda: count_leased_blocks(cluster) == 0, timeout=60, description="the revocation")
+    # A deleted VM loses only its own leases.
+    expected_owners = {"vm-2"} if fault == "vm_deletion" else set()
+    wait_until(lambda: list_lease_owners(cluster) == expected_owners, timeout=60, description="the revocation")
     wait_until(lambda: not kernel_flow.is_alive(), description="the fence")
