@@ -1,13 +1,13 @@
 #include "attachment/interface_reconciler.h"
 
 #include <linux/if_ether.h>
-#include <linux/pkt_sched.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
 
 #include <set>
 
 #include "attachment/guest_device.h"
+#include "attachment/guest_qdiscs.h"
 #include "io/clock.h"
 #include "io/device/guest_label.h"
 #include "io/device/interfaces.h"
@@ -53,69 +53,6 @@ auto make_forwarding_error(const proto::Vm& vm) {
   return make_error("the gateway port of interface {} does not forward yet", vm.interface());
 }
 
-/// Returns the interface's first qdisc that can delay packets, or null. A TAP never stops its
-/// queue, so no other qdisc has a lasting backlog.
-const QueueingDiscipline* find_shaper(const Link& link, const HostPolicy& policy) {
-  constexpr auto kWorkConservingKinds = std::to_array<std::string_view>(
-      {"bfifo", "choke", "codel",  "drr",     "ets",   "fq_codel",   "fq_pie",          "gred",
-       "hhf",   "mq",    "multiq", "noqueue", "pfifo", "pfifo_fast", "pfifo_head_drop", "pie",
-       "prio",  "qfq",   "red",    "sfb",     "sfq",   "skbprio"});
-  for (const QueueingDiscipline& discipline : policy.get_disciplines(link.index)) {
-    if (discipline.parent != TC_H_INGRESS && discipline.handle != 0 &&
-        std::ranges::count(kWorkConservingKinds, discipline.kind) == 0) {
-      return &discipline;
-    }
-  }
-  return nullptr;
-}
-
-/// A qdisc's backlog can outlast the process on a persistent TAP, and nothing after the qdisc can
-/// check the guest (P1). Any redirect of the TAP may lead to any IFB.
-Status check_guest_shapers(const proto::Vm& vm, const Link& guest_link, const LinkTable& links,
-                           const HostPolicy& policy, const fastpath::PinDirectory* pins,
-                           std::uint32_t vlan_filter_id) {
-  if (!is_guest_tap(vm, guest_link) || !guest_link.is_persistent) {
-    return {};
-  }
-  if (const QueueingDiscipline* shaper = find_shaper(guest_link, policy)) {
-    if (!guest_link.has_carrier) {
-      std::ignore = sync_link_state(guest_link.index);  // Discards the backlog from before.
-    }
-    return make_error(
-        "the qdisc {} of the persistent TAP {} could pass replies to its next process; use a "
-        "policer instead, or let the guest's process create the TAP",
-        shaper->kind, guest_link.name);
-  }
-  for (const auto& [index, link] : links.get_links()) {
-    if (link.kind == "ifb" && find_shaper(link, policy) != nullptr &&
-        (policy.has_tc_redirects(guest_link, pins, vlan_filter_id) ||
-         policy.has_chain_redirects(guest_link))) {
-      return make_error(
-          "the persistent TAP {} has a filter that can redirect, and a backlog in the IFB {} "
-          "could pass to its next process; let the guest's process create the TAP",
-          guest_link.name, link.name);
-    }
-  }
-  return {};
-}
-
-/// The requests in a qdisc of the agent's TAP would open flows whose replies reach the next guest.
-void discard_previous_requests(const InterfaceUpdate& update, const LinkTable& links,
-                               const HostPolicy& policy) {
-  const Link* tap = update.has_lost_guest && is_own_tap(*update.vm)
-                        ? links.find_by_name(get_interface_key(update.vm->interface()))
-                        : nullptr;
-  const auto is_configured = [](const QueueingDiscipline& discipline) {
-    return discipline.parent == TC_H_ROOT && discipline.handle != 0;
-  };
-  if (tap != nullptr && tap->is_up &&
-      std::ranges::any_of(policy.get_disciplines(tap->index), is_configured)) {
-    if (const Status status = restart_link(tap->index); !status) {
-      spdlog::warn("vm={}: {}", update.vm->name(), status.error().message);
-    }
-  }
-}
-
 }  // namespace
 
 ReconcileResult InterfaceReconciler::reconcile_interfaces() {
@@ -133,7 +70,9 @@ ReconcileResult InterfaceReconciler::reconcile_interfaces() {
     attach_vlan_filters(plan);
     for (auto& [vm_id, binding] : plan) {
       if (auto update = apply_binding(vms_.at(vm_id), std::move(binding), *links)) {
-        discard_previous_requests(*update, *links, *policy);
+        if (update->has_lost_guest) {
+          discard_previous_requests(*update->vm, *links, *policy);
+        }
         result.updates.push_back(std::move(*update));
       }
       pin_guest_entry(vms_.at(vm_id), *links);
