@@ -276,6 +276,106 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/tenants:
+    get:
+      operationId: listTenants
+      summary: List tenants in name order
+      parameters:
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/page_token'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/TenantList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tenants/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getTenant
+      summary: Read a tenant
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: putTenant
+      summary: Create or replace a tenant
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Tenant'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteTenant
+      summary: Delete a tenant if it exists
+      parameters:
+        - $ref: '#/components/parameters/uid'
+        - $ref: '#/components/parameters/generation'
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vm_limits:
+    get:
+      operationId: listVmLimits
+      summary: List VM limits in name order
+      parameters:
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/page_token'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/VmLimitList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/vm_limits/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getVmLimit
+      summary: Read a VM limit
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/VmLimit'}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: putVmLimit
+      summary: Create or replace a VM limit
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/VmLimit'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteVmLimit
+      summary: Delete a VM limit if it exists
+      parameters:
+        - $ref: '#/components/parameters/uid'
+        - $ref: '#/components/parameters/generation'
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/borders/{name}/drain:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
@@ -690,6 +790,32 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/tenants/{name}/suspend:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: suspendTenant
+      summary: Suspend all of a tenant's present and future VMs
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/tenants/{name}/resume:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: resumeTenant
+      summary: Let a suspended tenant's VMs connect again
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/certificates:
     get:
       operationId: listClientCertificates
@@ -1008,6 +1134,7 @@ components:
         generation: {type: integer}
         host_timeout: {$ref: '#/components/schemas/Duration', default: 30s}
         egress: {enum: [tunnel, direct], default: tunnel}
+        denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
     Border:
       type: object
       additionalProperties: false
@@ -1056,17 +1183,15 @@ components:
         udp_timeout: {$ref: '#/components/schemas/Duration', default: 120s}
         icmp_timeout: {$ref: '#/components/schemas/Duration', default: 60s}
         flow_log: {type: boolean, default: false}
-        denied_destinations:
-          type: array
-          maxItems: 64
-          items:
-            type: object
-            additionalProperties: false
-            minProperties: 1
-            properties:
-              address: {type: string, description: An address or a prefix., default: 0.0.0.0/0}
-              protocol: {enum: [any, tcp, udp, icmp], default: any}
-              ports: {type: [integer, string], examples: [25, 135-139]}
+        denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
+        exempt_destinations: {$ref: '#/components/schemas/DestinationRules'}
+        tenant_rules:
+          type: object
+          additionalProperties: false
+          description: A declaration without this key keeps the current rules.
+          properties:
+            denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
+            allowed_destinations: {$ref: '#/components/schemas/DestinationRules', minItems: 1}
         status: {$ref: '#/components/schemas/GatewayStatus', readOnly: true}
     Vm:
       type: object
@@ -1085,13 +1210,61 @@ components:
         guest_id: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,99}$'}
         next_hop: {$ref: '#/components/schemas/Address', default: 169.254.1.1}
         status: {$ref: '#/components/schemas/VmUsage', readOnly: true}
+    DestinationRules:
+      type: array
+      maxItems: 64
+      items:
+        type: object
+        additionalProperties: false
+        minProperties: 1
+        properties:
+          address: {type: string, description: An address or a prefix., default: 0.0.0.0/0}
+          protocol: {enum: [any, tcp, udp, icmp], default: any}
+          ports: {type: [integer, string], examples: [25, 135-139]}
+    Tenant:
+      type: object
+      additionalProperties: false
+      properties:
+        kind: {const: tenant}
+        name: {$ref: '#/components/schemas/Name', description: 'Optional only in a PUT.'}
+        uid: {type: integer}
+        generation: {type: integer}
+        max_gateways: {type: integer, default: 0}
+        max_addresses: {type: integer, default: 0}
+        max_vms: {type: integer, default: 0}
+        max_ports_per_vm: {type: integer, default: 0}
+        max_flows_per_vm: {type: integer, default: 0}
+        max_connection_rate_per_vm: {type: integer, default: 0}
+        max_bandwidth_per_vm: {type: string, description: 'Per second, in kbit, Mbit or Gbit.'}
+        status:
+          type: object
+          readOnly: true
+          required: [suspended, gateways, addresses, vms]
+          properties:
+            suspended: {type: boolean}
+            gateways: {type: integer}
+            addresses: {type: integer}
+            vms: {type: integer}
+    VmLimit:
+      type: object
+      additionalProperties: false
+      properties:
+        kind: {const: vm_limit}
+        name: {type: string, description: "A VM's name or guest_id. Optional only in a PUT."}
+        uid: {type: integer}
+        generation: {type: integer}
+        max_ports: {type: integer, default: 0}
+        max_flows: {type: integer, default: 0}
+        max_connection_rate: {type: integer, default: 0}
+        max_bandwidth: {type: string, description: 'Per second, in kbit, Mbit or Gbit.'}
+        status: {type: object, readOnly: true}
     Deletion:
       type: object
       additionalProperties: false
       required: [kind, name]
       properties:
-        kind: {enum: [border, host, gateway, vm]}
-        name: {$ref: '#/components/schemas/Name'}
+        kind: {enum: [border, host, gateway, vm, tenant, vm_limit]}
+        name: {type: string}
         uid: {type: integer}
         generation: {type: integer}
     Manifest:
@@ -1103,6 +1276,8 @@ components:
         hosts: {type: array, items: {$ref: '#/components/schemas/Host'}}
         gateways: {type: array, items: {$ref: '#/components/schemas/Gateway'}}
         vms: {type: array, items: {$ref: '#/components/schemas/Vm'}}
+        tenants: {type: array, items: {$ref: '#/components/schemas/Tenant'}}
+        vm_limits: {type: array, items: {$ref: '#/components/schemas/VmLimit'}}
         delete: {type: array, items: {$ref: '#/components/schemas/Deletion'}}
     Reload:
       type: object
@@ -1194,6 +1369,8 @@ components:
         hosts: {type: integer}
         floor_ports_per_vm: {type: integer}
         oversubscribed: {type: boolean}
+        suspended: {const: true, description: Present while its tenant is suspended.}
+        region_denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
         traffic:
           type: object
           description: The sums of these counters over the gateway's current VMs.
@@ -1237,7 +1414,8 @@ components:
         refusals: {type: object, additionalProperties: {type: integer}}
         attachment_id: {type: integer}
         attachment_error: {type: string}
-        suspended: {type: boolean}
+        suspended: {type: boolean, description: The VM or its tenant is suspended.}
+        limits: {$ref: '#/components/schemas/VmLimit', description: "The lowest of the VM's, its gateway's and its tenant's."}
         allows_migration: {type: boolean}
         moves:
           type: array
@@ -1312,6 +1490,18 @@ components:
       required: [vms]
       properties:
         vms: {type: array, items: {$ref: '#/components/schemas/Vm'}}
+        next_page_token: {type: string}
+    TenantList:
+      type: object
+      required: [tenants]
+      properties:
+        tenants: {type: array, items: {$ref: '#/components/schemas/Tenant'}}
+        next_page_token: {type: string}
+    VmLimitList:
+      type: object
+      required: [vm_limits]
+      properties:
+        vm_limits: {type: array, items: {$ref: '#/components/schemas/VmLimit'}}
         next_page_token: {type: string}
     LeaseList:
       type: object

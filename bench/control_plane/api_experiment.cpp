@@ -149,6 +149,27 @@ Status ApiExperiment::time_action(std::string_view label,
   return {};
 }
 
+Status ApiExperiment::measure_policy_changes(api::ApiClient& client) const {
+  // Each request differs from the previous one, and waits for the hosts that it concerns.
+  int value = 1000;
+  const auto time_request = [&](std::string_view label, const std::string& manifest_format) {
+    return time_action(label, [&]() -> Status {
+      BLOCKNAT_ASSIGN_OR_RETURN(result,
+                                client.post("/v1/apply?confirm=true&wait=30s",
+                                            fmt::format(fmt::runtime(manifest_format), ++value)));
+      return result.at("synchronized").as_bool() ? Status()
+                                                 : make_error("{}: a host is pending", label);
+    });
+  };
+  BLOCKNAT_RETURN_IF_ERROR(time_request(
+      "region rule --wait", R"({{"settings": {{"denied_destinations": [{{"ports": {}}}]}}}})"));
+  BLOCKNAT_RETURN_IF_ERROR(
+      time_request("tenant ceiling --wait",
+                   R"({{"tenants": [{{"name": "gateway-7", "max_flows_per_vm": {}}}]}})"));
+  return time_request("VM limit --wait",
+                      R"({{"vm_limits": [{{"name": "vm-7", "max_flows": {}}}]}})");
+}
+
 Status ApiExperiment::measure_commands() {
   BLOCKNAT_RETURN_IF_ERROR(
       write_file_durably(directory_ / "context.yaml", api::format_context(context_)));
@@ -179,6 +200,7 @@ Status ApiExperiment::measure_commands() {
     (*request.add_vms() = make_vm(++vm_index)).set_gateway("gateway-7");
     return client.apply(request, 10s).map([](const auto&) {});
   }));
+  BLOCKNAT_RETURN_IF_ERROR(measure_policy_changes(client));
   BLOCKNAT_RETURN_IF_ERROR(time_action("refused VMs of the status page", [&] {
     return client.get("/v1/top?sort=refused&limit=6").map([](const auto&) {});
   }));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/client/client_context.h"
+#include "api/client/api_client.h"
 #include "bench/control_plane/load_generator.h"
 #include "launcher/local_cluster.h"
 
@@ -23,6 +23,7 @@ class ApiExperiment {
  private:
   proto::Vm make_vm(std::uint64_t index) const;
   Status declare_large_gateway() const;
+  Status measure_policy_changes(api::ApiClient& client) const;
   Status run_cli(std::vector<std::string> arguments) const;
   /// Prints the time of each of three runs, and the controllers' longest stall.
   Status time_action(std::string_view label, const std::function<Status()>& run_action) const;

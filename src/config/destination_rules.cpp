@@ -35,12 +35,11 @@ void decode_ports(const ConfigNode& node, proto::DestinationRule& rule) {
   }
 }
 
-}  // namespace
-
 proto::DestinationRule decode_destination_rule(const ConfigNode& node) {
   node.check_keys({"address", "protocol", "ports"});
   if (node.get_entries().empty()) {
-    node.throw_error("expected address, protocol or ports; `address: 0.0.0.0/0` denies everything");
+    node.throw_error(
+        "expected address, protocol or ports; `address: 0.0.0.0/0` matches everything");
   }
   proto::DestinationRule rule;
   rule.set_last_port(UINT16_MAX);
@@ -74,6 +73,49 @@ boost::json::object encode_destination_rule(const proto::DestinationRule& rule) 
             ? boost::json::value(rule.first_port())
             : boost::json::value(fmt::format("{}-{}", rule.first_port(), rule.last_port()));
   }
+  return object;
+}
+
+}  // namespace
+
+DestinationRules decode_destination_rules(const ConfigNode& map, std::string_view key) {
+  DestinationRules rules;
+  if (const ConfigNode* list = map.find(key)) {
+    for (const ConfigNode& item : list->get_items()) {
+      *rules.Add() = decode_destination_rule(item);
+    }
+  }
+  return rules;
+}
+
+void encode_destination_rules(const DestinationRules& rules, std::string_view key,
+                              boost::json::object& object) {
+  if (!rules.empty()) {
+    boost::json::array& list = object[key].emplace_array();
+    for (const proto::DestinationRule& rule : rules) {
+      list.emplace_back(encode_destination_rule(rule));
+    }
+  }
+}
+
+proto::TenantRules decode_tenant_rules(const ConfigNode& node) {
+  node.check_keys({"denied_destinations", "allowed_destinations"});
+  proto::TenantRules rules;
+  *rules.mutable_denied_destinations() = decode_destination_rules(node, "denied_destinations");
+  *rules.mutable_allowed_destinations() = decode_destination_rules(node, "allowed_destinations");
+  if (const ConfigNode* allowlist = node.find("allowed_destinations");
+      allowlist != nullptr && rules.allowed_destinations().empty()) {
+    allowlist->throw_error(
+        "an empty list is ambiguous: omit the key to allow every destination, or deny 0.0.0.0/0 "
+        "to allow none");
+  }
+  return rules;
+}
+
+boost::json::object encode_tenant_rules(const proto::TenantRules& rules) {
+  boost::json::object object;
+  encode_destination_rules(rules.denied_destinations(), "denied_destinations", object);
+  encode_destination_rules(rules.allowed_destinations(), "allowed_destinations", object);
   return object;
 }
 

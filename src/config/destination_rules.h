@@ -3,14 +3,19 @@
 #include <boost/json/object.hpp>
 
 #include "config/config_node.h"
-#include "protocol/resources.pb.h"
+#include "state/resources/destination_policy.h"
 
-/// The manifest form of an entry of `denied_destinations`: `address`, `protocol` and `ports`.
+/// The manifest form of lists such as `denied_destinations`, whose rules have `address`, `protocol`
+/// and `ports`. The decoders throw ConfigError.
 namespace blocknat::config {
 
-/// Throws ConfigError.
-proto::DestinationRule decode_destination_rule(const ConfigNode& node);
+/// Returns no rules if `map` lacks `key`.
+DestinationRules decode_destination_rules(const ConfigNode& map, std::string_view key);
+/// Omits `key` if there are no rules.
+void encode_destination_rules(const DestinationRules& rules, std::string_view key,
+                              boost::json::object& object);
 
-boost::json::object encode_destination_rule(const proto::DestinationRule& rule);
+proto::TenantRules decode_tenant_rules(const ConfigNode& node);
+boost::json::object encode_tenant_rules(const proto::TenantRules& rules);
 
 }  // namespace blocknat::config

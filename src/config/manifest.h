@@ -10,7 +10,7 @@
 /// Decoders fill in defaults, validate each resource, and throw `ConfigError`.
 namespace blocknat::config {
 
-/// Decodes a manifest: a map of `settings`, `borders`, `hosts`, `gateways`, `vms` and `delete`,
+/// Decodes a manifest: a map of `settings`, `delete` and a list for each kind of resource,
 /// or a single resource with a `kind` key.
 proto::ApplyRequest decode_manifest(const ConfigNode& root);
 
@@ -36,6 +36,8 @@ boost::json::object encode_resource(const proto::Border& border);
 boost::json::object encode_resource(const proto::Host& host);
 boost::json::object encode_resource(const proto::Gateway& gateway);
 boost::json::object encode_resource(const proto::Vm& vm);
+boost::json::object encode_resource(const proto::Tenant& tenant);
+boost::json::object encode_resource(const proto::VmLimit& limit);
 boost::json::object encode_resource(const proto::ResourceReference& reference);
 
 /// Encodes the declarations and deletions of `request`.

@@ -8,6 +8,7 @@
 #include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
+#include "config/policy_fields.h"
 #include "state/resources/defaults.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
@@ -58,7 +59,7 @@ std::uint32_t decode_option(const ConfigNode& node, GatewayOption::Unit unit) {
 proto::ResourceKind decode_kind(const ConfigNode& node) {
   const auto kind = parse_kind(node.as_string());
   if (!kind) {
-    node.throw_error(fmt::format("expected border, host, gateway or vm, found {}",
+    node.throw_error(fmt::format("expected border, host, gateway, vm, tenant or vm_limit, found {}",
                                  quote_input(node.as_string())));
   }
   return *kind;
@@ -151,8 +152,8 @@ void add_addresses(const ConfigNode& node, proto::Gateway& gateway) {
 }
 
 proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied_name) {
-  static const Keys kKeys =
-      add_metadata_keys(add_option_keys({"tenant", "addresses", "denied_destinations"}));
+  static const Keys kKeys = add_metadata_keys(add_option_keys(
+      {"tenant", "addresses", "denied_destinations", "exempt_destinations", "tenant_rules"}));
   node.check_keys(kKeys);
   proto::Gateway gateway = make_default_gateway();
   decode_metadata(node, implied_name, gateway);
@@ -161,8 +162,10 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
   for (const ConfigNode& address : node.at("addresses").get_items()) {
     add_addresses(address, gateway);
   }
-  for (const ConfigNode& rule : get_optional_items(node, "denied_destinations")) {
-    *gateway.add_denied_destinations() = decode_destination_rule(rule);
+  *gateway.mutable_denied_destinations() = decode_destination_rules(node, "denied_destinations");
+  *gateway.mutable_exempt_destinations() = decode_destination_rules(node, "exempt_destinations");
+  if (const ConfigNode* rules = node.find("tenant_rules")) {
+    *gateway.mutable_tenant_rules() = decode_tenant_rules(*rules);
   }
   override_gateway_options(node, gateway);
   check_resource(node, gateway);
@@ -199,6 +202,14 @@ proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
   return vm;
 }
 
+void decode_policy(const ConfigNode& node, const std::string& implied_name, auto& resource) {
+  static const Keys kKeys = add_metadata_keys(list_keys(resource));
+  node.check_keys(kKeys);
+  decode_metadata(node, implied_name, resource);
+  decode_fields(node, resource);
+  check_resource(node, resource);
+}
+
 void add_resource(const ConfigNode& node, proto::ResourceKind kind, const std::string& implied_name,
                   proto::ApplyRequest& request) {
   if (const ConfigNode* kind_node = node.find("kind");
@@ -218,6 +229,12 @@ void add_resource(const ConfigNode& node, proto::ResourceKind kind, const std::s
       break;
     case proto::RESOURCE_KIND_VM:
       *request.add_vms() = decode_vm(node, implied_name);
+      break;
+    case proto::RESOURCE_KIND_TENANT:
+      decode_policy(node, implied_name, *request.add_tenants());
+      break;
+    case proto::RESOURCE_KIND_VM_LIMIT:
+      decode_policy(node, implied_name, *request.add_vm_limits());
       break;
     default:
       *request.mutable_settings() = decode_settings(node);
@@ -251,7 +268,7 @@ std::optional<proto::ResourceKind> parse_kind(std::string_view text) {
 }
 
 proto::Settings decode_settings(const ConfigNode& node) {
-  node.check_keys({"host_timeout", "egress", "kind", "generation"});
+  node.check_keys({"host_timeout", "egress", "denied_destinations", "kind", "generation"});
   proto::Settings settings = make_default_settings();
   if (const ConfigNode* host_timeout = node.find("host_timeout")) {
     settings.set_host_timeout_ms(decode_milliseconds(*host_timeout));
@@ -259,6 +276,7 @@ proto::Settings decode_settings(const ConfigNode& node) {
   if (const ConfigNode* egress = node.find("egress")) {
     settings.set_direct_egress(egress->as_choice({"tunnel", "direct"}) == 1);
   }
+  *settings.mutable_denied_destinations() = decode_destination_rules(node, "denied_destinations");
   if (const ConfigNode* generation = node.find("generation")) {
     settings.set_generation(generation->as_uint64(1));
   }
@@ -289,7 +307,8 @@ proto::ApplyRequest decode_manifest(const ConfigNode& root) {
   if (const ConfigNode* kind = root.find("kind")) {
     return decode_resource(root, decode_kind(*kind), "");
   }
-  root.check_keys({"settings", "borders", "hosts", "gateways", "vms", "delete"});
+  root.check_keys(
+      {"settings", "borders", "hosts", "gateways", "vms", "tenants", "vm_limits", "delete"});
   proto::ApplyRequest request;
   if (const ConfigNode* settings = root.find("settings")) {
     *request.mutable_settings() = decode_settings(*settings);

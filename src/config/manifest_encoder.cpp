@@ -7,6 +7,7 @@
 #include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
+#include "config/policy_fields.h"
 #include "state/resources/defaults.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
@@ -61,6 +62,7 @@ json::object encode_resource(const proto::Settings& settings) {
   json::object object{{"kind", "settings"},
                       {"host_timeout", format_milliseconds(settings.host_timeout_ms())},
                       {"egress", settings.direct_egress() ? "direct" : "tunnel"}};
+  encode_destination_rules(settings.denied_destinations(), "denied_destinations", object);
   if (settings.generation() != 0) {
     object["generation"] = settings.generation();
   }
@@ -97,11 +99,10 @@ json::object encode_resource(const proto::Gateway& gateway) {
     object.erase("stream_reuse_delay");
   }
   object["flow_log"] = gateway.flow_log();
-  if (!gateway.denied_destinations().empty()) {
-    json::array& rules = object["denied_destinations"].emplace_array();
-    for (const proto::DestinationRule& rule : gateway.denied_destinations()) {
-      rules.emplace_back(encode_destination_rule(rule));
-    }
+  encode_destination_rules(gateway.denied_destinations(), "denied_destinations", object);
+  encode_destination_rules(gateway.exempt_destinations(), "exempt_destinations", object);
+  if (gateway.has_tenant_rules()) {
+    object["tenant_rules"] = encode_tenant_rules(gateway.tenant_rules());
   }
   return object;
 }
@@ -127,6 +128,18 @@ json::object encode_resource(const proto::Vm& vm) {
   return object;
 }
 
+json::object encode_resource(const proto::Tenant& tenant) {
+  json::object object = encode_metadata(proto::RESOURCE_KIND_TENANT, tenant);
+  encode_fields(tenant, object);
+  return object;
+}
+
+json::object encode_resource(const proto::VmLimit& limit) {
+  json::object object = encode_metadata(proto::RESOURCE_KIND_VM_LIMIT, limit);
+  encode_fields(limit.limits(), object);
+  return object;
+}
+
 json::object encode_resource(const proto::ResourceReference& reference) {
   return encode_metadata(reference.kind(), reference);
 }
@@ -140,6 +153,14 @@ json::object encode_manifest(const proto::ApplyRequest& request) {
   manifest["hosts"] = encode_list(request.hosts());
   manifest["gateways"] = encode_list(request.gateways());
   manifest["vms"] = encode_list(request.vms());
+  // Release 0.2.0 rejects these keys, so a manifest that does not need them omits them.
+  const auto add_list = [&](std::string_view key, const auto& resources) {
+    if (!resources.empty()) {
+      manifest[key] = encode_list(resources);
+    }
+  };
+  add_list("tenants", request.tenants());
+  add_list("vm_limits", request.vm_limits());
   manifest["delete"] = encode_list(request.deletions());
   return manifest;
 }

@@ -67,6 +67,8 @@ class PreviousVersionFinder {
     offer_resources(snapshot.resources().hosts());
     offer_resources(snapshot.resources().gateways());
     offer_resources(snapshot.resources().vms());
+    offer_resources(snapshot.resources().tenants());
+    offer_resources(snapshot.resources().vm_limits());
     for (proto::HistoryRecord record; !pending_.empty() && reader->advance_frame() &&
                                       parse_payload(reader->get_frame(), record);) {
       for (const proto::ResourceChangeSet& change_set : record.resource_changes()) {

@@ -6,6 +6,7 @@
 #include "state/features.h"
 #include "state/member_addresses.h"
 #include "state/resources/resource_kind.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat {
 namespace {
@@ -23,6 +24,28 @@ constexpr std::size_t kMaxRequestIdCount = 4096;
 Duration get_quarantine(const proto::Gateway& gateway) {
   return std::chrono::milliseconds(std::max(gateway.udp_timeout_ms(), gateway.icmp_timeout_ms())) +
          std::chrono::milliseconds(gateway.reuse_delay_ms());
+}
+
+/// Adds the gateways and hosts whose policy the applied `change_set` may have changed.
+void add_policy_changes(const ClusterState& state, const proto::ResourceChangeSet& change_set,
+                        StateChanges& changes) {
+  PolicyTargets targets;
+  for (const proto::ResourceChange& change : change_set.changes()) {
+    if (change.has_tenant() || change.has_vm_limit() || change.has_deletion()) {
+      const proto::ResourceReference target = get_change_target(change);
+      targets.add_resource(target.kind(), target.name());
+    }
+  }
+  for (const proto::Gateway* gateway : targets.list_gateways(state.get_resources())) {
+    changes.gateways.emplace_back(gateway->uid());
+  }
+  for (const proto::Vm* vm : targets.list_vms(state.get_resources())) {
+    changes.hosts.emplace_back(vm->host_uid());
+    for (const proto::Move* move : state.get_moves().list_vm_moves(vm->uid())) {
+      changes.hosts.emplace_back(move->source().host_uid());
+      changes.hosts.emplace_back(move->destination().host_uid());
+    }
+  }
 }
 
 }  // namespace
@@ -198,6 +221,7 @@ void ClusterState::apply_resource_changes(const proto::ResourceChangeSet& change
   if (changes.gateways.size() != previous_gateway_count) {
     refresh_addresses();
   }
+  add_policy_changes(*this, change_set, changes);
   if (changes.borders_changed) {
     refresh_border_members();
   }

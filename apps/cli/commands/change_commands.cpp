@@ -88,7 +88,8 @@ Result<ChangeRequest> build_delete_request(api::ApiClient& client, const DeleteO
 void add_delete_command(CLI::App& app, const GlobalOptions& options) {
   auto deletion = std::make_shared<DeleteOptions>();
   CLI::App& command = *app.add_subcommand("delete", "Delete resources, all or nothing");
-  command.add_option("kind", deletion->kind, "gateways, vms, hosts or borders")->required();
+  command.add_option("kind", deletion->kind, "A kind of `get`, except leases and settings")
+      ->required();
   command.add_option("name", deletion->names, "Resource names")->required();
   command.add_option("--uid", deletion->uid, "Fail unless the resource has this UID")
       ->check(CLI::PositiveNumber.description(""));

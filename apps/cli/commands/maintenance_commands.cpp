@@ -128,6 +128,13 @@ void add_maintenance_commands(CLI::App& app, const GlobalOptions& options) {
   auto& migration_parameters = bind_verb_command(migrate, options, "hosts");
   migrate.add_option("--to", migration_parameters["host"], "The destination")->required();
 
+  CLI::App& tenant = *app.add_subcommand("tenant", "Suspend a tenant")->require_subcommand(1);
+  bind_verb_command(
+      *tenant.add_subcommand("suspend", "Suspend all of the tenant's present and future VMs"),
+      options, "tenants");
+  bind_verb_command(*tenant.add_subcommand("resume", "Let a suspended tenant's VMs connect again"),
+                    options, "tenants");
+
   CLI::App& address =
       *app.add_subcommand("address", "Retire public addresses")->require_subcommand(1);
   CLI::App& drain = *address.add_subcommand(

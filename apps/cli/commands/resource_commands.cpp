@@ -21,6 +21,21 @@ struct ReadOptions {
 const std::vector<Column>& get_columns(const std::string& collection) {
   static const std::map<std::string, std::vector<Column>> kColumns{
       {"settings", {{"HOST_TIMEOUT", "/host_timeout"}, {"EGRESS", "/egress"}}},
+      {"tenants",
+       {{"NAME", "/name"},
+        {"SUSPENDED", "/status/suspended"},
+        {"GATEWAYS", "/status/gateways"},
+        {"MAX_GATEWAYS", "/max_gateways"},
+        {"ADDRESSES", "/status/addresses"},
+        {"MAX_ADDRESSES", "/max_addresses"},
+        {"VMS", "/status/vms"},
+        {"MAX_VMS", "/max_vms"}}},
+      {"vm_limits",
+       {{"NAME", "/name"},
+        {"MAX_PORTS", "/max_ports"},
+        {"MAX_FLOWS", "/max_flows"},
+        {"MAX_CONNECTION_RATE", "/max_connection_rate"},
+        {"MAX_BANDWIDTH", "/max_bandwidth"}}},
       {"borders",
        {{"NAME", "/name"},
         {"UNDERLAY", "/underlay"},
@@ -107,7 +122,7 @@ Status print_resources(api::ApiClient& client, const ReadOptions& read,
 
 std::shared_ptr<ReadOptions> add_read_options(CLI::App& command) {
   auto read = std::make_shared<ReadOptions>();
-  command.add_option("kind", read->kind, "gateways, vms, hosts, borders, leases or settings")
+  command.add_option("kind", read->kind, fmt::format("One of {}", fmt::join(kCollections, ", ")))
       ->required();
   command.add_option("name", read->name, "Resource name or lease ID (default: all)");
   command.add_option("--tenant", read->filters["tenant"], "Only gateways or VMs of this tenant");

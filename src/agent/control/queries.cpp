@@ -5,7 +5,9 @@
 #include <map>
 #include <set>
 
+#include "agent/control/rule_table.h"
 #include "agent/control/usage_reporter.h"
+#include "agent/flow/destination_rules.h"
 
 namespace blocknat::agent {
 namespace {
@@ -93,11 +95,22 @@ bool matches_idle_filter(const proto::IdleFlowFilter& filter, const nat::FlowInf
              : filter.has_tcp_transitory_idle_ms() && idle_ms >= filter.tcp_transitory_idle_ms();
 }
 
+bool is_ended_by_rules(const std::vector<flow::DeniedDestination>& rules,
+                       const nat::FlowInfo& flow) {
+  const flow::Key key{.remote_address = flow.remote.address.get_value(),
+                      .remote_port = flow.remote.port,
+                      .protocol = flow.protocol};
+  return flow::RuleMatches(rules.data(), rules.size(), key).ends_flow();
+}
+
 /// Returns the VMs whose flows may count toward `affected_flows`.
 VmSet select_affected_vms(const HostComponents& host, const proto::DiagnosticsRequest& request) {
   std::set<GatewayId> gateway_ids;
   for (const proto::IdleFlowFilter& filter : request.affected_idle_flows()) {
     gateway_ids.emplace(filter.gateway_id());
+  }
+  for (const proto::Gateway& gateway : request.affected_rule_gateways()) {
+    gateway_ids.emplace(gateway.uid());
   }
   if (!request.affected_addresses().empty()) {
     const std::set<std::uint32_t> addresses(request.affected_addresses().begin(),
@@ -126,12 +139,19 @@ std::uint64_t count_affected_flows(const HostComponents& host,
   for (const proto::IdleFlowFilter& filter : request.affected_idle_flows()) {
     idle_filters[GatewayId(filter.gateway_id())] = &filter;
   }
+  std::map<GatewayId, std::vector<flow::DeniedDestination>> rule_tables;
+  for (const proto::Gateway& gateway : request.affected_rule_gateways()) {
+    rule_tables[GatewayId(gateway.uid())] =
+        build_rule_table(request.affected_region_rules(), gateway);
+  }
   std::uint64_t flow_count = 0;
   for (const std::uint64_t vm_id : select_affected_vms(host, request)) {
     const bool is_vm_affected = vm_ids.contains(vm_id);
     host.translator.visit_vm_flows(VmId(vm_id), [&](const nat::FlowInfo& flow) {
       const auto filter = idle_filters.find(flow.gateway_id);
+      const auto rules = rule_tables.find(flow.gateway_id);
       flow_count += (filter != idle_filters.end() && matches_idle_filter(*filter->second, flow)) ||
+                    (rules != rule_tables.end() && is_ended_by_rules(rules->second, flow)) ||
                     is_vm_affected || addresses.contains(flow.public_endpoint.address.get_value());
       return true;
     });

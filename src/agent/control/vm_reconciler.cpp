@@ -1,5 +1,6 @@
 #include "agent/control/vm_reconciler.h"
 
+#include "agent/control/rule_table.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
 #include "state/resources/vm_interface.h"
@@ -15,10 +16,6 @@ auto get_identity(const proto::Vm& vm) {
                     vm.interface());
 }
 
-flow::AddressPrefix make_prefix(std::uint32_t address, std::uint32_t length) {
-  return {address, static_cast<std::uint32_t>(~std::uint64_t{0} << (32 - std::min(length, 32U)))};
-}
-
 nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
   const proto::Vm& vm = attachment.vm;
   nat::VmConfig config{.id = VmId(vm.attachment_id()),
@@ -29,21 +26,19 @@ nat::VmConfig to_vm_config(const VmReconciler::Attachment& attachment) {
                        .has_declared_guest = (!vm.guest_id().empty() && !vm.has_late_guest_id()) ||
                                              parse_datagram_interface(vm.interface()).has_value()};
   config.next_hop = Ipv4Address(vm.next_hop());
+  config.limits = {.max_ports = vm.limits().max_ports(),
+                   .max_flows = vm.limits().max_flows(),
+                   .max_connection_rate = vm.limits().max_connection_rate(),
+                   .max_kbit_per_second = vm.limits().max_kbit_per_second()};
   for (const proto::AddressPrefix& prefix : vm.additional_prefixes()) {
     config.additional_prefixes.push_back(make_prefix(prefix.address(), prefix.length()));
   }
   return config;
 }
 
-nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
+nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config,
+                                     const proto::Settings& settings) {
   const proto::Gateway& gateway = config.gateway();
-  std::vector<flow::DeniedDestination> denied_destinations;
-  for (const proto::DestinationRule& rule : gateway.denied_destinations()) {
-    denied_destinations.push_back({make_prefix(rule.address(), rule.prefix_length()),
-                                   static_cast<std::uint16_t>(rule.first_port()),
-                                   static_cast<std::uint16_t>(rule.last_port()),
-                                   static_cast<std::uint8_t>(rule.protocol())});
-  }
   return {.id = GatewayId(gateway.uid()),
           .block_size = gateway.block_size(),
           .min_ports_per_vm = config.floor_ports_per_vm(),
@@ -58,7 +53,7 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config) {
           .udp_timeout = gateway.udp_timeout_ms() * 1ms,
           .icmp_timeout = gateway.icmp_timeout_ms() * 1ms,
           .flow_log = gateway.flow_log(),
-          .denied_destinations = std::move(denied_destinations)};
+          .denied_destinations = build_rule_table(settings.denied_destinations(), gateway)};
 }
 
 }  // namespace
@@ -208,7 +203,7 @@ void VmReconciler::remove_undeclared_vms(const std::vector<HostVm>& vms,
 void VmReconciler::apply_gateways(const proto::HostConfig& config, MonotonicTime current_time) {
   std::set<GatewayId> declared_ids;
   for (const proto::GatewayConfig& gateway : config.gateways()) {
-    const nat::GatewayConfig settings = to_gateway_config(gateway);
+    const nat::GatewayConfig settings = to_gateway_config(gateway, config.settings());
     if (!accept_gateway(settings)) {
       environment_.log_event(fmt::format("gateway={} is ignored: uid={} cannot have block_size={}",
                                          gateway.gateway().name(), settings.id.get_value(),

@@ -4,6 +4,7 @@
 // Freestanding: this header also compiles for the BPF target.
 
 #include "agent/flow/context.h"
+#include "agent/flow/destination_rules.h"
 #include "agent/flow/shared_memory.h"
 #include "agent/flow/tcp_state_machine.h"
 #include "packet/address_class.h"
@@ -18,19 +19,6 @@ inline constexpr uint64_t kRateBurstNs = 1'000'000'000;
 /// Returns true if an outbound TCP, UDP or echo request packet without a flow starts one.
 constexpr bool can_open_flow(const Context& context) {
   return context.key.protocol != IpProtocol::Tcp || is_initial_syn(context.segment.flags);
-}
-
-inline bool is_destination_denied(const VmState& vm, const Key& key) {
-  for (uint32_t index = 0; index < kMaxDeniedDestinations && index < vm.denied_destination_count;
-       ++index) {
-    const DeniedDestination& rule = vm.denied_destinations[index];
-    if (rule.prefix.contains_address(key.remote_address) && key.remote_port >= rule.first_port &&
-        key.remote_port <= rule.last_port &&
-        (rule.protocol == 0 || rule.protocol == static_cast<uint8_t>(key.protocol))) {
-      return true;
-    }
-  }
-  return false;
 }
 
 /// Returns false if the VM is at its limit for an overload, and otherwise counts a flow toward it.

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/container/static_vector.hpp>
 
+#include "agent/flow/destination_rules.h"
 #include "agent/flow/opening.h"
 #include "agent/nat/error_replies.h"
 
@@ -62,6 +63,10 @@ std::int32_t get_lifetime_ms(const flow::VmState& vm, IpProtocol protocol, FlowS
                                        std::uint32_t time_ms) {
   flow.control = control;
   return flow::may_have_stream(flow, /*is_ending=*/false, time_ms);
+}
+
+[[gnu::noinline]] bool is_record_denied(const flow::VmState& state, const flow::Flow& record) {
+  return flow::is_flow_denied(state, record);
 }
 
 /// Prefetches the tags and then the records of buckets after the first.
@@ -142,7 +147,8 @@ template <bool IsTcp>
   const flow::Control control = flow.control;
   if ((flow.protocol == IpProtocol::Tcp) != IsTcp || control.guest_epoch != state.guest_epoch ||
       (flow::is_forwarding(control.state)
-           ? flow.private_address != state.address
+           ? flow.private_address != state.address ||
+                 (state.denied_destination_count != 0 && is_record_denied(state, record))
            : control.state != FlowState::Held || !reissued_lease_ids_.empty())) {
     return false;
   }
@@ -325,6 +331,9 @@ std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Con
   if (control.guest_epoch != state.guest_epoch || state.is_suspended ||
       !flow::owns_address(state, flow.private_address)) {
     return FlowEvent::VmRemoved;
+  }
+  if (flow::is_flow_denied(state, flow)) {
+    return FlowEvent::Denied;
   }
   if (range == nullptr || range->lease->config.state == LeaseState::Withdrawn) {
     return FlowEvent::LeaseLost;

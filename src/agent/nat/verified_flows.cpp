@@ -4,6 +4,8 @@
 #include <cstring>
 #include <utility>
 
+#include "agent/flow/destination_rules.h"
+
 namespace blocknat::nat {
 namespace {
 
@@ -321,6 +323,15 @@ void VerifiedFlows::end_expired_flows() {
       entry = tuples_.erase(entry);
     } else {
       ++entry;
+    }
+  }
+}
+
+void VerifiedFlows::end_denied_flows() {
+  for (auto& [key, tuple] : tuples_) {
+    if (flow::is_flow_denied(tables_.get_state(), tuple.flow)) {
+      end_flow(tuple, FlowEvent::Denied);
+      tuple.requests.clear();
     }
   }
 }

@@ -43,6 +43,7 @@ class VerifiedFlows {
   void record_unsolicited_packet(flow::Context& context) const;
 
   void end_expired_flows();
+  void end_denied_flows();
   void end_all_flows(FlowEvent event);
   /// Returns false as soon as `visit` does.
   bool visit_flows(const std::function<bool(const flow::Flow&)>& visit) const;

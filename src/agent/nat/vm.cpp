@@ -7,6 +7,7 @@
 
 #include "agent/flow/table.h"
 #include "agent/nat/error_replies.h"
+#include "base/lower_limit.h"
 
 namespace blocknat::nat {
 namespace {
@@ -31,6 +32,19 @@ std::uint8_t copy_elements(const std::vector<Element>& source, Element (&destina
   const std::size_t count = std::min(source.size(), Capacity);
   std::copy_n(source.begin(), count, destination);
   return static_cast<std::uint8_t>(count);
+}
+
+GatewayConfig apply_limits(GatewayConfig gateway, const TrafficLimits& limits) {
+  gateway.max_ports_per_vm = select_lower_limit(gateway.max_ports_per_vm, limits.max_ports);
+  gateway.max_flows_per_vm = select_lower_limit(gateway.max_flows_per_vm, limits.max_flows);
+  gateway.max_connection_rate_per_vm =
+      select_lower_limit(gateway.max_connection_rate_per_vm, limits.max_connection_rate);
+  gateway.max_kbit_per_second_per_vm =
+      select_lower_limit(gateway.max_kbit_per_second_per_vm, limits.max_kbit_per_second);
+  if (gateway.max_ports_per_vm != 0) {
+    gateway.min_ports_per_vm = std::min(gateway.min_ports_per_vm, gateway.max_ports_per_vm);
+  }
+  return gateway;
 }
 
 }  // namespace
@@ -200,7 +214,8 @@ void Vm::release_swept_epochs(const SweepResult& result) {
   }
 }
 
-void Vm::set_gateway(const GatewayConfig& gateway) {
+void Vm::set_gateway(const GatewayConfig& shared_config) {
+  const GatewayConfig gateway = apply_limits(shared_config, config_.limits);
   if (gateway != gateway_) {
     request_sweep();
   }
@@ -223,6 +238,7 @@ void Vm::set_gateway(const GatewayConfig& gateway) {
   state.connection_interval_ns = rate != 0 ? static_cast<std::uint32_t>(1s / 1ns) / rate : 0;
   flow::store_shared(state.denied_destination_count,
                      copy_elements(gateway.denied_destinations, state.denied_destinations));
+  verified_flows_.end_denied_flows();
   update_live_count();
   update_flow_limit();
   request_evaluation();

@@ -36,7 +36,8 @@ class alignas(64) Vm final : public flow::FlowListener {
   void detach_guest();
   /// Sends the guest a reset for the connections that detach_guest does not reach at once.
   void reset_remaining_connections();
-  void set_gateway(const GatewayConfig& gateway);
+  /// The VM's own limits lower those of `shared_config`.
+  void set_gateway(const GatewayConfig& shared_config);
   void set_pool_status(const PoolStatus& status);
   void update_limits(const LimitUpdater& update);
   /// detach_guest ends a frozen mode.

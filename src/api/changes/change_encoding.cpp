@@ -36,6 +36,12 @@ json::object encode_comparable_fields(const proto::Vm& vm) {
   return fields;
 }
 
+json::object encode_comparable_fields(const proto::Tenant& tenant) {
+  json::object fields = config::encode_resource(tenant);
+  fields["suspended"] = tenant.suspended();
+  return fields;
+}
+
 json::object encode_comparable_fields(const proto::Gateway& gateway) {
   json::object fields = config::encode_resource(gateway);
   json::object& drains = fields["draining_addresses"].emplace_object();
@@ -69,6 +75,10 @@ json::object encode_version(const proto::ResourceChange& version) {
       return encode_comparable_fields(version.gateway());
     case proto::ResourceChange::kVm:
       return encode_comparable_fields(version.vm());
+    case proto::ResourceChange::kTenant:
+      return encode_comparable_fields(version.tenant());
+    case proto::ResourceChange::kVmLimit:
+      return encode_comparable_fields(version.vm_limit());
     default:
       return encode_comparable_fields(version.settings());
   }
@@ -113,6 +123,10 @@ std::optional<proto::ResourceChange> find_version(const ResourceSet& resources,
       return find_named_version(resources.get_gateways(), target.name());
     case proto::RESOURCE_KIND_VM:
       return find_named_version(resources.get_vms(), target.name());
+    case proto::RESOURCE_KIND_TENANT:
+      return find_named_version(resources.get_tenants(), target.name());
+    case proto::RESOURCE_KIND_VM_LIMIT:
+      return find_named_version(resources.get_vm_limits(), target.name());
     default:
       proto::ResourceChange version;
       *version.mutable_settings() = resources.get_settings();

@@ -16,17 +16,31 @@ constexpr std::uint64_t kConfirmationFlowCount = 1000;
 constexpr const char* kNoBorderImpact =
     "the change would delete every border, which stops all traffic";
 
+std::set<HostId> list_gateway_hosts(const ResourceSet& resources, std::uint32_t gateway_uid) {
+  std::set<HostId> hosts;
+  for (const proto::Vm* vm : resources.list_vms(resources.get_gateway_vm_uids(gateway_uid))) {
+    hosts.emplace(vm->host_uid());
+  }
+  return hosts;
+}
+
 /// Returns a query for each host that may have a flow that `cuts` end.
 FlowQueries build_flow_queries(const ResourceSet& resources, const LeaseMap& leases,
                                const FlowCuts& cuts) {
   FlowQueries queries;
   for (const proto::IdleFlowFilter& filter : cuts.idle_flows) {
-    std::set<HostId> hosts;
-    for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(filter.gateway_id())) {
-      const HostId host_id(resources.get_vms().find_by_uid(vm_uid)->host_uid());
-      if (hosts.insert(host_id).second) {
-        *queries[host_id].add_affected_idle_flows() = filter;
+    for (const HostId host_id : list_gateway_hosts(resources, filter.gateway_id())) {
+      *queries[host_id].add_affected_idle_flows() = filter;
+    }
+  }
+  for (const proto::Gateway& gateway : cuts.rule_gateways) {
+    for (const HostId host_id : list_gateway_hosts(resources, gateway.uid())) {
+      proto::DiagnosticsRequest& query = queries[host_id];
+      if (query.affected_rule_gateways().empty()) {
+        query.mutable_affected_region_rules()->Add(cuts.region_rules.begin(),
+                                                   cuts.region_rules.end());
       }
+      *query.add_affected_rule_gateways() = gateway;
     }
   }
   for (const FlowCuts::Attachment& attachment : cuts.ended_attachments) {
@@ -55,6 +69,9 @@ std::uint64_t estimate_affected_flows(ApiContext& context, HostId host_id,
   std::set<std::uint32_t> gateway_uids;
   for (const proto::IdleFlowFilter& filter : query.affected_idle_flows()) {
     gateway_uids.insert(filter.gateway_id());
+  }
+  for (const proto::Gateway& gateway : query.affected_rule_gateways()) {
+    gateway_uids.insert(gateway.uid());
   }
   for (const std::uint32_t address : query.affected_addresses()) {
     if (const proto::Gateway* gateway = resources.find_address_gateway(address)) {

@@ -6,6 +6,7 @@
 #include "api/changes/change_impact.h"
 #include "api/changes/gateway_warnings.h"
 #include "api/changes/move_conditions.h"
+#include "api/changes/policy_requirements.h"
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
 #include "api/changes/zone_warnings.h"
@@ -33,7 +34,8 @@ constexpr Duration kMaxWait = 10min;
 bool changes_infrastructure(const proto::ApplyRequest& request) {
   const auto is_node = [](const proto::ResourceReference& reference) {
     return reference.kind() != proto::RESOURCE_KIND_VM &&
-           reference.kind() != proto::RESOURCE_KIND_GATEWAY;
+           reference.kind() != proto::RESOURCE_KIND_GATEWAY &&
+           reference.kind() != proto::RESOURCE_KIND_VM_LIMIT;
   };
   return request.prune() || request.has_settings() || !request.borders().empty() ||
          !request.hosts().empty() || !request.border_drains().empty() ||
@@ -50,7 +52,8 @@ std::size_t count_declarations(const proto::ApplyRequest& request) {
   return (request.has_settings() ? 1 : 0) + request.borders_size() + request.hosts_size() +
          request.gateways_size() + request.vms_size() + request.border_drains_size() +
          request.address_drains_size() + request.vm_suspensions_size() +
-         request.vm_migrations_size();
+         request.vm_migrations_size() + request.tenants_size() + request.tenant_suspensions_size() +
+         request.vm_limits_size();
 }
 
 /// Such a request cuts no flow, so it needs no preview.
@@ -62,6 +65,7 @@ bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequ
   };
   return !request.prune() && request.deletions().empty() && request.vm_suspensions().empty() &&
          request.vm_migrations().empty() && request.address_drains().empty() &&
+         request.tenant_suspensions().empty() && request.settings().denied_destinations().empty() &&
          are_new(request.hosts(), resources.get_hosts()) &&
          are_new(request.gateways(), resources.get_gateways()) &&
          are_new(request.vms(), resources.get_vms());
@@ -113,6 +117,11 @@ PreparationResult prepare_change(const ResourceSet& resources,
                                  const ChangeOptions& options) {
   if (!decoded) {
     return tl::make_unexpected(make_error_response(ErrorCode::Invalid, decoded.error().message));
+  }
+  if (const auto status =
+          check_policy_requirements(*decoded, options.actor.role, options.enabled_features);
+      !status) {
+    return tl::make_unexpected(make_error_response(status.error()));
   }
   if (options.actor.role != Role::Admin && changes_infrastructure(*decoded)) {
     return tl::make_unexpected(

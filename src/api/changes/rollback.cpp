@@ -63,6 +63,11 @@ void restore_version(const proto::ResourceChange& previous, const proto::Resourc
       break;
     case proto::ResourceChange::kGateway:
       add_declaration(*request.mutable_gateways(), previous.gateway(), precondition);
+      if (current.gateway().has_tenant_rules()) {
+        request.mutable_gateways()
+            ->rbegin()
+            ->mutable_tenant_rules();  // If absent, they would stay.
+      }
       restore_address_drains(previous.gateway(), current.gateway(), request);
       break;
     case proto::ResourceChange::kVm:
@@ -72,6 +77,17 @@ void restore_version(const proto::ResourceChange& previous, const proto::Resourc
         suspension.set_name(previous.vm().name());
         suspension.set_suspended(previous.vm().suspended());
       }
+      break;
+    case proto::ResourceChange::kTenant:
+      add_declaration(*request.mutable_tenants(), previous.tenant(), precondition);
+      if (previous.tenant().suspended() != current.tenant().suspended()) {
+        proto::TenantSuspension& suspension = *request.add_tenant_suspensions();
+        suspension.set_name(previous.tenant().name());
+        suspension.set_suspended(previous.tenant().suspended());
+      }
+      break;
+    case proto::ResourceChange::kVmLimit:
+      add_declaration(*request.mutable_vm_limits(), previous.vm_limit(), precondition);
       break;
     default:
       *request.mutable_settings() = previous.settings();

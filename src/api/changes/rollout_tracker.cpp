@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/status/cluster_summary.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::api {
 namespace {
@@ -30,6 +31,20 @@ bool affects_every_host(const proto::ApplyRequest& request) {
              [](const auto& deletion) { return deletion.kind() == proto::RESOURCE_KIND_BORDER; });
 }
 
+PolicyTargets collect_policy_targets(const proto::ApplyRequest& request) {
+  PolicyTargets targets;
+  for (const proto::Tenant& tenant : request.tenants()) {
+    targets.add_resource(proto::RESOURCE_KIND_TENANT, tenant.name());
+  }
+  for (const proto::VmLimit& limit : request.vm_limits()) {
+    targets.add_resource(proto::RESOURCE_KIND_VM_LIMIT, limit.name());
+  }
+  for (const proto::ResourceReference& deletion : request.deletions()) {
+    targets.add_resource(deletion.kind(), deletion.name());
+  }
+  return targets;
+}
+
 }  // namespace
 
 RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyRequest& request) {
@@ -46,6 +61,11 @@ RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyR
     add_vm_host(resources.get_vms().find_by_name(suspension.name()), WaitPolicy::Always);
     suspension_names_.push_back(suspension.name());
   }
+  for (const proto::TenantSuspension& suspension : request.tenant_suspensions()) {
+    for (const proto::Gateway* gateway : resources.list_tenant_gateways(suspension.name())) {
+      add_gateway_hosts(resources, gateway, WaitPolicy::Always);
+    }
+  }
   for (const proto::Host& host : request.hosts()) {
     add_host(host.name(), WaitPolicy::Never);
   }
@@ -60,6 +80,13 @@ RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyR
   }
   for (const proto::Gateway& gateway : request.gateways()) {
     add_gateway_hosts(resources, resources.get_gateways().find_by_name(gateway.name()));
+  }
+  const PolicyTargets policy_targets = collect_policy_targets(request);
+  for (const proto::Gateway* gateway : policy_targets.list_gateways(resources)) {
+    add_gateway_hosts(resources, gateway);
+  }
+  for (const proto::Vm* vm : policy_targets.list_vms(resources)) {
+    add_vm_host(vm, WaitPolicy::Always);
   }
   for (const proto::AddressDrain& drain : request.address_drains()) {
     add_gateway_hosts(resources, resources.find_address_gateway(drain.address()));
@@ -94,13 +121,13 @@ void RolloutTracker::add_vm_host(const proto::Vm* vm, WaitPolicy policy) {
   }
 }
 
-void RolloutTracker::add_gateway_hosts(const ResourceSet& resources,
-                                       const proto::Gateway* gateway) {
+void RolloutTracker::add_gateway_hosts(const ResourceSet& resources, const proto::Gateway* gateway,
+                                       WaitPolicy policy) {
   if (gateway == nullptr) {
     return;
   }
   for (const std::uint64_t vm_uid : resources.get_gateway_vm_uids(gateway->uid())) {
-    add_vm_host(resources.get_vms().find_by_uid(vm_uid), WaitPolicy::Never);
+    add_vm_host(resources.get_vms().find_by_uid(vm_uid), policy);
   }
 }
 

@@ -34,7 +34,8 @@ class RolloutTracker {
                        WaitPolicy policy, const Revision& revision) const;
   void add_host(const std::string& name, WaitPolicy policy);
   void add_vm_host(const proto::Vm* vm, WaitPolicy policy);
-  void add_gateway_hosts(const ResourceSet& resources, const proto::Gateway* gateway);
+  void add_gateway_hosts(const ResourceSet& resources, const proto::Gateway* gateway,
+                         WaitPolicy policy = WaitPolicy::Never);
 
   std::map<std::string, WaitPolicy> pending_hosts_;
   /// Only these hosts are also awaited until they have opened their VMs' interfaces.

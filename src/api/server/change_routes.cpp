@@ -64,7 +64,9 @@ Decoder make_put_decoder(proto::ResourceKind kind, const Request& request) {
 Decoder make_deletion_decoder(proto::ResourceKind kind, const Request& request) {
   proto::ApplyRequest change;
   proto::ResourceReference& reference = *change.add_deletions() =
-      make_reference(kind, require_valid_name(request));
+      make_reference(kind, kind == proto::RESOURCE_KIND_VM_LIMIT && validate_guest_id(request.name)
+                               ? request.name
+                               : require_valid_name(request));
   reference.set_uid(request.get_integer("uid", 0));
   reference.set_generation(request.get_integer("generation", 0));
   return make_constant_decoder(change);
@@ -81,6 +83,14 @@ Decoder make_border_drain_decoder(bool is_drained, const Request& request) {
 Decoder make_suspension_decoder(bool is_suspended, const Request& request) {
   proto::ApplyRequest change;
   proto::VmSuspension& suspension = *change.add_vm_suspensions();
+  suspension.set_name(require_valid_name(request));
+  suspension.set_suspended(is_suspended);
+  return make_constant_decoder(change);
+}
+
+Decoder make_tenant_suspension_decoder(bool is_suspended, const Request& request) {
+  proto::ApplyRequest change;
+  proto::TenantSuspension& suspension = *change.add_tenant_suspensions();
   suspension.set_name(require_valid_name(request));
   suspension.set_suspended(is_suspended);
   return make_constant_decoder(change);
@@ -226,6 +236,10 @@ void add_change_routes(Router& router, ApiContext& context) {
   }
   add_route("POST", "/v1/vms/{}/suspend", std::bind_front(make_suspension_decoder, true));
   add_route("POST", "/v1/vms/{}/resume", std::bind_front(make_suspension_decoder, false));
+  add_route("POST", "/v1/tenants/{}/suspend",
+            std::bind_front(make_tenant_suspension_decoder, true));
+  add_route("POST", "/v1/tenants/{}/resume",
+            std::bind_front(make_tenant_suspension_decoder, false));
   add_route("POST", "/v1/vms/{}/migrate",
             std::bind_front(make_migration_decoder, proto::VmMigration::COMPLETE),
             {"host", "interface", "guest_id"});

@@ -3,6 +3,7 @@
 #include "api/server/page.h"
 #include "api/server/resource_filter.h"
 #include "api/server/routes.h"
+#include "api/status/policy_status.h"
 #include "api/status/status_encoding.h"
 #include "config/manifest.h"
 
@@ -68,6 +69,8 @@ void add_resource_routes(Router& router, ApiContext& context) {
   add_read_routes<proto::Host>(router, context, {}, Role::Agent);
   add_read_routes<proto::Gateway>(router, context, {"tenant"});
   add_read_routes<proto::Vm>(router, context, {"tenant", "gateway", "host"});
+  add_read_routes<proto::Tenant>(router, context, {});
+  add_read_routes<proto::VmLimit>(router, context, {});
 }
 
 }  // namespace blocknat::api

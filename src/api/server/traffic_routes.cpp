@@ -9,6 +9,7 @@
 #include "api/status/service_alerts.h"
 #include "api/status/status_encoding.h"
 #include "packet/parse.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::api {
 namespace {
@@ -78,7 +79,7 @@ json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
   row["name"] = entry.vm.name();
   row["gateway"] = entry.vm.gateway();
   row["host"] = entry.vm.host();
-  row["suspended"] = entry.vm.suspended();
+  row["suspended"] = is_suspended(context.get_resources(), entry.vm);
   row["stale"] = !result.responses.contains(HostId(entry.vm.host_uid()));
   const proto::Gateway* gateway =
       context.get_resources().get_gateways().find_by_uid(entry.vm.gateway_uid());
@@ -86,6 +87,7 @@ json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
     const DiagnosisInput input{
         .vm = entry.vm,
         .gateway = *gateway,
+        .policy = collect_operator_policy(context.get_resources(), entry.vm, *gateway),
         .pool = context.control_plane.get_pool_status(GatewayId(gateway->uid())),
         .usage = entry.usage};
     row["last_refusal"] =
@@ -210,6 +212,7 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
   DiagnosisInput input{
       .vm = vm,
       .gateway = gateway,
+      .policy = collect_operator_policy(context.get_resources(), vm, gateway),
       .pool = context.control_plane.get_pool_status(GatewayId(vm.gateway_uid())),
       .alerts = cluster.alerts,
       .border_outage = describe_border_outage(context.control_plane, borders),

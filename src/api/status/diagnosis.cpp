@@ -5,6 +5,8 @@
 
 #include "api/status/service_alerts.h"
 #include "api/usage_cache.h"
+#include "state/resources/traffic_limits.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::api {
 namespace {
@@ -16,26 +18,57 @@ struct Explanation {
   std::string remedy;
 };
 
-/// The limit's value at the time of a refusal is not recorded, so `current_value` may differ.
-Explanation explain_limit(const proto::Gateway& gateway, std::string_view key,
-                          std::uint32_t current_value, std::string_view unit) {
-  if (current_value == 0) {
-    return {fmt::format("the VM reached {} (now unlimited)", key),
-            fmt::format("None: gateway {} no longer has this limit.", gateway.name())};
+struct LimitSource {
+  std::string resource;
+  std::string_view key;
+  std::uint32_t value = 0;
+};
+
+/// Returns the lowest limit. Of equal ones, that is the one which a tenant cannot raise.
+LimitSource find_limit_source(const DiagnosisInput& input, const TrafficLimitField& field) {
+  LimitSource lowest{"gateway " + input.gateway.name(), field.per_vm_key,
+                     (input.gateway.*field.get_gateway_value)()};
+  const auto offer_source = [&](LimitSource source) {
+    if (source.value != 0 && (lowest.value == 0 || source.value <= lowest.value)) {
+      lowest = std::move(source);
+    }
+  };
+  const proto::Tenant& tenant = input.policy.tenant;
+  offer_source(
+      {"tenant " + tenant.name(), field.per_vm_key, (tenant.vm_ceilings().*field.get_value)()});
+  for (const proto::VmLimit& limit : input.policy.vm_limits) {
+    offer_source({"vm_limit " + limit.name(), field.vm_key, (limit.limits().*field.get_value)()});
   }
-  return {fmt::format("the VM reached {} (now {} {})", key, current_value, unit),
-          fmt::format("Raise {} on gateway {}. No flow is interrupted.", key, gateway.name())};
+  return lowest;
+}
+
+/// The limit's value at the time of a refusal is not recorded, so the current one may differ.
+Explanation explain_limit(const LimitSource& limit, std::string_view unit) {
+  if (limit.value == 0) {
+    return {fmt::format("the VM reached {} (now unlimited)", limit.key),
+            fmt::format("None: {} no longer has this limit.", limit.resource)};
+  }
+  return {fmt::format("the VM reached {} (now {} {})", limit.key, limit.value, unit),
+          fmt::format("Raise {} on {}. No flow is interrupted.", limit.key, limit.resource)};
 }
 
 /// The agent reports both limits with one reason.
-Explanation explain_flow_limit(const proto::Gateway& gateway) {
-  Explanation explanation =
-      explain_limit(gateway, "max_flows_per_vm", gateway.max_flows_per_vm(), "flows");
+Explanation explain_flow_limit(const LimitSource& limit) {
+  Explanation explanation = explain_limit(limit, "flows");
   explanation.cause += " or its share of the host's flow table";
-  if (gateway.max_flows_per_vm() == 0) {
+  if (limit.value == 0) {
     explanation.remedy = "Close idle connections, or move the VM to a less busy host.";
   }
   return explanation;
+}
+
+Explanation explain_denial(const DiagnosisInput& input) {
+  const proto::Gateway& gateway = input.gateway;
+  return {fmt::format("{}gateway {} denies the destination",
+                      input.policy.has_region_rules ? "the region or " : "", gateway.name()),
+          fmt::format("See {}{}denied_destinations in `blocknat describe gateway {}`.",
+                      input.policy.has_region_rules ? "region_denied_destinations and " : "",
+                      gateway.has_tenant_rules() ? "tenant_rules and " : "", gateway.name())};
 }
 
 /// Returns whether the end of the quarantine will free more blocks than the hosts hold.
@@ -77,10 +110,12 @@ Explanation explain_probation(const DiagnosisInput& input) {
 }
 
 std::string describe_suspension_remedy(const DiagnosisInput& input) {
+  const bool is_tenant = input.policy.tenant.suspended();
   return fmt::format(
-      "`blocknat changes --name {0}` shows who suspended it, and `blocknat vm resume {0}` ends "
+      "`blocknat changes --name {0}` shows who suspended {1}, and `blocknat {2} resume {0}` ends "
       "that.",
-      input.vm.name());
+      is_tenant ? input.gateway.tenant() : input.vm.name(), is_tenant ? "its tenant" : "it",
+      is_tenant ? "tenant" : "vm");
 }
 
 Explanation explain_refusal(const DiagnosisInput& input, const std::string& reason) {
@@ -98,12 +133,11 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
       {"pending_queue_full",
        {"too many of them were waiting for a block at once",
         "Raise min_ports_per_vm so that the ports for a burst are leased in advance."}},
-      {"vm_port_limit", explain_limit(gateway, "max_ports_per_vm", gateway.max_ports_per_vm(),
-                                      "ports to one destination")},
-      {"vm_flow_limit", explain_flow_limit(gateway)},
+      {"vm_port_limit",
+       explain_limit(find_limit_source(input, kPortLimitField), "ports to one destination")},
+      {"vm_flow_limit", explain_flow_limit(find_limit_source(input, kFlowLimitField))},
       {"vm_rate_limit",
-       explain_limit(gateway, "max_connection_rate_per_vm", gateway.max_connection_rate_per_vm(),
-                     "new connections per second")},
+       explain_limit(find_limit_source(input, kRateLimitField), "new connections per second")},
       {"flow_table_full",
        {"the host's flow table was full",
         fmt::format("Find the heavy VMs with `blocknat top --host {}`, then set max_flows_per_vm "
@@ -120,12 +154,10 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
         fmt::format("Add an address to gateway {}, or wait for its stream_reuse_delay.",
                     gateway.name())}},
       {"vm_suspended", {"the VM was suspended", describe_suspension_remedy(input)}},
-      {"denied_destination",
-       {fmt::format("gateway {} denies the destination", gateway.name()),
-        fmt::format("See denied_destinations in `blocknat describe gateway {}`.", gateway.name())}},
       {"no_border",
        {"the host reached no border from which a reply could come",
         "Follow the runbook entry for BlocknatHostWithoutBorder."}},
+      {"denied_destination", explain_denial(input)},
       {"agent_down",
        {"they needed a block or a larger flow table while the host's agent was not running",
         fmt::format("Check that blocknat-agent runs on {}.", input.vm.host())}},
@@ -205,7 +237,7 @@ void check_overloads(const DiagnosisInput& input, Findings& findings) {
 }
 
 void check_suspension(const DiagnosisInput& input, Findings& findings) {
-  if (input.vm.suspended()) {
+  if (input.vm.suspended() || input.policy.tenant.suspended()) {
     findings.push_back({true, "suspended", "The VM is suspended, so every connection is refused.",
                         describe_suspension_remedy(input)});
   }
@@ -308,6 +340,19 @@ std::string format_endpoint(std::uint32_t address, std::uint32_t port) {
 
 std::string describe_refusal(const DiagnosisInput& input, const std::string& reason) {
   return explain_refusal(input, reason).cause;
+}
+
+OperatorPolicy collect_operator_policy(const ResourceSet& resources, const proto::Vm& vm,
+                                       const proto::Gateway& gateway) {
+  OperatorPolicy policy{.has_region_rules =
+                            !resources.get_settings().denied_destinations().empty()};
+  if (const proto::Tenant* tenant = find_tenant(resources, gateway)) {
+    policy.tenant = *tenant;
+  }
+  for (const proto::VmLimit* limit : list_vm_limits(resources, vm)) {
+    policy.vm_limits.push_back(*limit);
+  }
+  return policy;
 }
 
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {

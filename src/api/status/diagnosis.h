@@ -11,10 +11,21 @@
 
 namespace blocknat::api {
 
+/// What restricts a VM besides its own and its gateway's declaration.
+struct OperatorPolicy {
+  proto::Tenant tenant;
+  std::vector<proto::VmLimit> vm_limits;
+  bool has_region_rules = false;
+};
+
+OperatorPolicy collect_operator_policy(const ResourceSet& resources, const proto::Vm& vm,
+                                       const proto::Gateway& gateway);
+
 /// What is known about one VM.
 struct DiagnosisInput {
   proto::Vm vm;
   proto::Gateway gateway;
+  OperatorPolicy policy;
   controller::PoolStatus pool;
   std::vector<controller::Alert> alerts;
   /// Why no border carries traffic, if none does.
@@ -49,7 +60,7 @@ struct Finding {
 /// Explains why the VM's connections fail or are at risk. Active findings come first.
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input);
 
-/// Completes "it was refused because ...". It needs only `vm`, `gateway`, `pool` and `usage`.
+/// Completes "it was refused because ...". It needs `vm`, `gateway`, `policy`, `pool` and `usage`.
 std::string describe_refusal(const DiagnosisInput& input, const std::string& reason);
 
 /// Adds the findings on packets that the host or a border has dropped.

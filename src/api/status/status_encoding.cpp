@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/move_failures.h"
+#include "api/status/policy_status.h"
 #include "api/status/routing_summary.h"
 #include "api/timestamp.h"
 #include "io/clock.h"
@@ -198,18 +199,20 @@ json::object encode_status(ApiContext& context, const proto::Gateway& gateway) {
                       {"free", pool.free_blocks},
                       {"revoked", pool.revoked_blocks},
                       {"floors", pool.floor_blocks}};
-  return {{"vms", context.get_resources().get_gateway_vm_uids(gateway.uid()).size()},
-          {"hosts", pool.host_count},
-          {"floor_ports_per_vm", pool.floor_ports_per_vm},
-          {"oversubscribed", pool.is_oversubscribed},
-          {"blocks", std::move(blocks)},
-          {"traffic", encode_traffic(context, gateway)},
-          {"addresses", std::move(addresses)}};
+  json::object status{{"vms", context.get_resources().get_gateway_vm_uids(gateway.uid()).size()},
+                      {"hosts", pool.host_count},
+                      {"floor_ports_per_vm", pool.floor_ports_per_vm},
+                      {"oversubscribed", pool.is_oversubscribed},
+                      {"blocks", std::move(blocks)},
+                      {"traffic", encode_traffic(context, gateway)},
+                      {"addresses", std::move(addresses)}};
+  add_policy_status(context.get_resources(), gateway, status);
+  return status;
 }
 
 json::object encode_status(ApiContext& context, const proto::Vm& vm) {
   json::object status = encode_usage(context.usage_cache.get_vm_usage(vm, get_monotonic_time()));
-  status["suspended"] = vm.suspended();
+  add_policy_status(context.get_resources(), vm, status);
   status["stale"] = context.usage_cache.is_vm_stale(vm);
   status["attachment_id"] = vm.attachment_id();
   status["allows_migration"] = vm.allows_migration();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "state/permit_rules.h"
+#include "state/resources/vm_policy.h"
 
 namespace blocknat::controller {
 namespace {
@@ -30,7 +31,7 @@ bool has_lease_of_withdrawn_vm(const ClusterState& state, const proto::Host& hos
   std::set<VmId> active_vm_ids;
   for (const std::uint64_t vm_uid : state.get_resources().get_host_vm_uids(host.uid())) {
     if (const proto::Vm& vm = *state.get_resources().get_vms().find_by_uid(vm_uid);
-        !vm.suspended()) {
+        !is_suspended(state.get_resources(), vm)) {
       active_vm_ids.emplace(vm.attachment_id());
     }
   }

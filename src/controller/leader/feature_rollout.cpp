@@ -86,8 +86,8 @@ std::optional<Alert> find_outdated_agent_alert(const ClusterView& view) {
     const proto::Host* host = resources.get_hosts().find_by_uid(host_id.get_value());
     if (host != nullptr && record.config_digest != 0 && has_restricted_vm(resources, *host)) {
       return Alert{"AgentOutdated",
-                   fmt::format("upgrade host {}: release {} cannot check a guest_id, so its "
-                               "VMs that have one are detached",
+                   fmt::format("upgrade host {}: release {} cannot check a guest_id or enforce "
+                               "operator policy, so its VMs that have either are detached",
                                host->name(), get_release(record.node_version))};
     }
   }

@@ -319,13 +319,14 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
   }
   boost::container::flat_set<GatewayId> gateway_ids;
   for (const proto::Vm* vm : resources.list_vms(resources.get_host_vm_uids(host.uid()))) {
-    digest = hash_version(digest, *vm);
+    digest = hash_policy(hash_version(digest, *vm), resources, *vm);
     gateway_ids.emplace(vm->gateway_uid());
     summary.vms.emplace_back(vm->gateway_uid(), vm->attachment_id());
   }
   std::ranges::sort(summary.vms);
   for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {
     digest = combine_hashes(digest, hash_bytes(move->SerializeAsString()));
+    digest = hash_policy(digest, resources, move->destination());
     digest = hash_version(digest, get_move_peer(resources, *move, host));
     for (const HostBlock* block : list_source_blocks(state_, *move, host)) {
       digest = combine_hashes(digest, block->lease_id.get_value());
@@ -336,7 +337,8 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
     digest = combine_hashes(digest, move_id);
   }
   for (const GatewayId gateway_id : gateway_ids) {
-    digest = hash_version(digest, *resources.get_gateways().find_by_uid(gateway_id.get_value()));
+    const proto::Gateway& gateway = *resources.get_gateways().find_by_uid(gateway_id.get_value());
+    digest = hash_policy(hash_version(digest, gateway), resources, gateway);
     digest = combine_hashes(digest, get_published_floor(gateway_id));
   }
   summary.digest = digest | 1;
@@ -352,18 +354,23 @@ void HostViewBuilder::build_config(const proto::Host& host, bool omits_restricte
   *config.mutable_borders() = state_.get_border_membership().members();
   for (const GatewayId gateway_id : get_summary(host).gateway_ids) {
     proto::GatewayConfig& gateway = *config.add_gateways();
-    *gateway.mutable_gateway() = *resources.get_gateways().find_by_uid(gateway_id.get_value());
-    gateway.set_floor_ports_per_vm(get_published_floor(gateway_id));
+    *gateway.mutable_gateway() =
+        resolve_gateway(resources, *resources.get_gateways().find_by_uid(gateway_id.get_value()));
+    const std::uint32_t max_ports = gateway.gateway().max_ports_per_vm();
+    gateway.set_floor_ports_per_vm(
+        std::min(get_published_floor(gateway_id), max_ports != 0 ? max_ports : UINT32_MAX));
   }
   for (const std::uint64_t vm_uid : resources.get_host_vm_uids(host.uid())) {
     const proto::Vm& vm = *resources.get_vms().find_by_uid(vm_uid);
-    if (!omits_restricted_vms || !is_restricted(vm)) {
-      *config.add_vms() = vm;
+    if (!omits_restricted_vms || !is_restricted(resources, vm)) {
+      *config.add_vms() = resolve_vm(resources, vm);
     }
   }
   for (const proto::Move* move : state_.get_moves().list_host_moves(HostId(host.uid()))) {
     proto::HostMove& host_move = *config.add_moves();
     *host_move.mutable_move() = *move;
+    *host_move.mutable_move()->mutable_source() = resolve_vm(resources, move->source());
+    *host_move.mutable_move()->mutable_destination() = resolve_vm(resources, move->destination());
     *host_move.mutable_peer() = get_move_peer(resources, *move, host);
     for (const HostBlock* block : list_source_blocks(state_, *move, host)) {
       describe_block(state_.get_leases(), *block, *host_move.add_source_leases());

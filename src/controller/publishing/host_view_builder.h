@@ -37,7 +37,7 @@ class HostViewBuilder {
   bool record_demand(HostId host_id, const proto::BlockDemand& demand, MonotonicTime current_time);
 
   /// Adds the state of `host` to `update` and advances `baseline`. Returns whether it changed.
-  /// If `agent_features` lacks GuestIds, the VMs that have a `guest_id` are omitted.
+  /// If `agent_features` lacks GuestIds, as those of release 0.2.0 do, restricted VMs are omitted.
   bool build_update(const proto::Host& host, std::uint64_t agent_features, AgentBaseline& baseline,
                     proto::AgentUpdate& update);
 

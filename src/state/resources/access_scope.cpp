@@ -8,6 +8,7 @@
 #include "state/resources/defaults.h"
 #include "state/resources/table_overlay.h"
 #include "state/resources/tenant_limits.h"
+#include "state/resources/vm_policy.h"
 #include "state/resources/vm_prefixes.h"
 
 namespace blocknat {
@@ -89,6 +90,16 @@ PlanStatus check_suspensions(const ResourceSet& resources, const proto::Vm& vm) 
   return {};
 }
 
+PlanStatus check_tenant_suspension(const ResourceSet& resources, const proto::Vm& vm) {
+  const proto::Vm* current = resources.get_vms().find_by_name(vm.name());
+  const proto::Gateway* gateway = resources.get_gateways().find_by_name(vm.gateway());
+  if (current == nullptr || gateway == nullptr || !is_suspended(resources, *current) ||
+      gateway->tenant() == resources.get_gateways().find_by_uid(current->gateway_uid())->tenant()) {
+    return {};
+  }
+  return reject_suspended_vm(vm);
+}
+
 PlanStatus check_vm_host(const ResourceSet& resources, const std::string& vm_name,
                          const std::string& host) {
   const proto::Vm* current = resources.get_vms().find_by_name(vm_name);
@@ -158,6 +169,7 @@ PlanStatus check_host_request(const ResourceSet& resources, const proto::ApplyRe
     }
     BLOCKNAT_RETURN_IF_ERROR(check_vm_host(resources, vm.name(), host));
     BLOCKNAT_RETURN_IF_ERROR(check_suspensions(resources, vm));
+    BLOCKNAT_RETURN_IF_ERROR(check_tenant_suspension(resources, vm));
   }
   for (const proto::ResourceReference& deletion : request.deletions()) {
     BLOCKNAT_RETURN_IF_ERROR(check_vm_host(resources, deletion.name(), host));
@@ -183,6 +195,11 @@ class TenantRequestChecker {
           ApplyError::FORBIDDEN,
           fmt::format("tenant {:?} may only update its gateways and VMs, and drain its addresses",
                       scope_.tenant()));
+    }
+    if (const proto::Tenant* tenant = resources_.get_tenants().find_by_name(scope_.tenant());
+        tenant != nullptr && tenant->suspended()) {
+      return reject_resource(ApplyError::FORBIDDEN, *tenant,
+                             "is suspended, so it may change nothing");
     }
     for (const proto::Gateway& gateway : request.gateways()) {
       BLOCKNAT_RETURN_IF_ERROR(check_gateway(gateway));
@@ -306,6 +323,16 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
                  const proto::Vm& vm) {
   return is_unlimited(scope) || vm.host() == scope.host() ||
          is_in_scope(scope, resources, *resources.get_gateways().find_by_uid(vm.gateway_uid()));
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::Tenant& tenant) {
+  return is_unlimited(scope) || tenant.name() == scope.tenant();
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::VmLimit& /*limit*/) {
+  return is_unlimited(scope);
 }
 
 PlanStatus check_request_scope(const ResourceSet& resources, const proto::ApplyRequest& request) {

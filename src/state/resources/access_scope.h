@@ -19,6 +19,10 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
                  const proto::Gateway& gateway);
 bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
                  const proto::Vm& vm);
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
+                 const proto::Tenant& tenant);
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
+                 const proto::VmLimit& limit);
 
 /// Rejects a request that changes more than `request.scope()` allows:
 /// - A host may create, update and delete VMs that are on it both before and after the change. A VM
@@ -27,6 +31,7 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
 /// - A tenant may update its gateways, drain its addresses, and move its addresses and VMs between
 ///   those gateways, as long as it loosens nothing that an operator has set: see tenant_limits.h.
 /// - Neither may change a suspended VM, or give its address in its gateway to another VM.
+/// - A suspended tenant may change nothing, and a host may not give its VMs to another tenant.
 tl::expected<void, proto::ApplyError> check_request_scope(const ResourceSet& resources,
                                                           const proto::ApplyRequest& request);
 

@@ -12,6 +12,7 @@
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
 #include "state/resources/flow_cuts.h"
+#include "state/resources/policy_planner.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/table_overlay.h"
 #include "state/resources/tenant_limits.h"
@@ -40,6 +41,7 @@ PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
   std::sort(gateway.mutable_addresses()->begin(), gateway.mutable_addresses()->end());
   gateway.clear_draining_addresses();
   gateway.clear_operator_limits();
+  complete_tenant_rules(gateway, current);
   if (current == nullptr) {
     return {};
   }
@@ -100,6 +102,7 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(check_underlays_are_not_public(borders_));
     BLOCKNAT_RETURN_IF_ERROR(check_underlays_are_not_public(hosts_));
     BLOCKNAT_RETURN_IF_ERROR(check_unique_interfaces());
+    BLOCKNAT_RETURN_IF_ERROR(policy_.stage_changes(request_, last_uids_));
 
     change_set_.set_actor(request_.actor());
     change_set_.set_time_unix_ms(request_.time_unix_ms());
@@ -111,6 +114,7 @@ class Planner {
     gateways_.append_deletions(change_set_);
     hosts_.append_deletions(change_set_);
     borders_.append_deletions(change_set_);
+    policy_.append_changes(change_set_);
     BLOCKNAT_RETURN_IF_ERROR(check_expected_cuts());
     return std::move(change_set_);
   }
@@ -467,6 +471,7 @@ class Planner {
   TableOverlay<proto::Gateway> gateways_{resources_};
   TableOverlay<proto::Vm> vms_{resources_};
   AttachmentPlanner attachments_;
+  PolicyPlanner policy_{resources_, gateways_, vms_};
   proto::ResourceChangeSet change_set_;
 };
 

@@ -1,9 +1,11 @@
 #include "state/resources/flow_cuts.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 
 #include "base/hash.h"
+#include "state/resources/destination_policy.h"
 #include "state/resources/resource_kind.h"
 #include "state/resources/underlay.h"
 #include "state/resources/vm_prefixes.h"
@@ -88,6 +90,51 @@ void add_host_cuts(const ResourceSet& resources, const proto::Host& host, FlowCu
   }
 }
 
+void add_tenant_cuts(const ResourceSet& resources, const proto::Tenant& tenant, FlowCuts& cuts) {
+  const proto::Tenant* previous = resources.get_tenants().find_by_uid(tenant.uid());
+  if (!tenant.suspended() || (previous != nullptr && previous->suspended())) {
+    return;
+  }
+  for (const proto::Gateway* gateway : resources.list_tenant_gateways(tenant.name())) {
+    for (const proto::Vm* vm : resources.list_vms(resources.get_gateway_vm_uids(gateway->uid()))) {
+      cuts.ended_attachments.push_back({vm->attachment_id(), vm->host_uid()});
+    }
+  }
+}
+
+void add_rule_cuts(const ResourceSet& resources, const proto::ResourceChangeSet& change_set,
+                   FlowCuts& cuts) {
+  const DestinationRules& previous_rules = resources.get_settings().denied_destinations();
+  const DestinationRules* region_rules = &previous_rules;
+  std::map<std::uint32_t, const proto::Gateway*> gateways;
+  for (const proto::ResourceChange& change : change_set.changes()) {
+    if (change.has_settings()) {
+      region_rules = &change.settings().denied_destinations();
+    } else if (change.has_gateway()) {
+      gateways[change.gateway().uid()] = &change.gateway();
+    }
+  }
+  const bool has_new_region_rule =
+      region_rules != &previous_rules && !includes_rules(previous_rules, *region_rules);
+  if (has_new_region_rule) {
+    for (const proto::Gateway& gateway : resources.get_gateways()) {
+      gateways.emplace(gateway.uid(), &gateway);
+    }
+  }
+  for (const auto& [gateway_uid, gateway] : gateways) {
+    const proto::Gateway* previous = resources.get_gateways().find_by_uid(gateway_uid);
+    if (previous != nullptr && (has_new_region_rule || may_deny_more(*previous, *gateway))) {
+      proto::Gateway& rules = cuts.rule_gateways.emplace_back();
+      rules.set_uid(gateway_uid);
+      *rules.mutable_exempt_destinations() = gateway->exempt_destinations();
+      *rules.mutable_tenant_rules() = gateway->tenant_rules();
+    }
+  }
+  if (!cuts.rule_gateways.empty()) {
+    cuts.region_rules.assign(region_rules->begin(), region_rules->end());
+  }
+}
+
 }  // namespace
 
 std::uint64_t FlowCuts::compute_digest() const {
@@ -100,6 +147,12 @@ std::uint64_t FlowCuts::compute_digest() const {
   }
   for (const proto::IdleFlowFilter& filter : idle_flows) {
     digest = combine_hashes(digest, hash_bytes(filter.SerializeAsString()));
+  }
+  for (const proto::Gateway& gateway : rule_gateways) {
+    digest = combine_hashes(digest, hash_bytes(gateway.SerializeAsString()));
+  }
+  for (const proto::DestinationRule& rule : region_rules) {
+    digest = combine_hashes(digest, hash_bytes(rule.SerializeAsString()));
   }
   return deletes_every_border ? ~digest : digest;
 }
@@ -124,8 +177,11 @@ FlowCuts find_flow_cuts(const ResourceSet& resources, const proto::ResourceChang
       }
     } else if (change.has_host()) {
       add_host_cuts(resources, change.host(), cuts);
+    } else if (change.has_tenant()) {
+      add_tenant_cuts(resources, change.tenant(), cuts);
     }
   }
+  add_rule_cuts(resources, change_set, cuts);
   return cuts;
 }
 

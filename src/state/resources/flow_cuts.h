@@ -28,12 +28,16 @@ struct FlowCuts {
   std::vector<std::uint32_t> removed_addresses;
   /// One filter for each gateway that gets a shorter timeout.
   std::vector<proto::IdleFlowFilter> idle_flows;
+  /// The gateways whose rules may end flows, with only their UIDs and those rules.
+  std::vector<proto::Gateway> rule_gateways;
+  /// The Settings.denied_destinations that apply to `rule_gateways`.
+  std::vector<proto::DestinationRule> region_rules;
   /// No border remains in a region that has VMs.
   bool deletes_every_border = false;
 
   bool empty() const {
     return ended_attachments.empty() && removed_addresses.empty() && idle_flows.empty() &&
-           !deletes_every_border;
+           rule_gateways.empty() && !deletes_every_border;
   }
   /// Returns the value for ApplyRequest.expected_cuts_digest.
   std::uint64_t compute_digest() const;

@@ -14,6 +14,10 @@ std::string_view get_kind_name(proto::ResourceKind kind) {
       return "gateway";
     case proto::RESOURCE_KIND_VM:
       return "vm";
+    case proto::RESOURCE_KIND_TENANT:
+      return "tenant";
+    case proto::RESOURCE_KIND_VM_LIMIT:
+      return "vm_limit";
     default:
       return "resource";
   }
@@ -36,6 +40,10 @@ proto::ResourceReference get_change_target(const proto::ResourceChange& change) 
       return make_reference(change.gateway());
     case proto::ResourceChange::kVm:
       return make_reference(change.vm());
+    case proto::ResourceChange::kTenant:
+      return make_reference(change.tenant());
+    case proto::ResourceChange::kVmLimit:
+      return make_reference(change.vm_limit());
     case proto::ResourceChange::kSettings: {
       auto reference = make_reference(proto::RESOURCE_KIND_SETTINGS, "");
       reference.set_generation(change.settings().generation());

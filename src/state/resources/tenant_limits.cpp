@@ -2,10 +2,9 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include <algorithm>
-
 #include "base/bandwidth.h"
 #include "state/resources/defaults.h"
+#include "state/resources/destination_policy.h"
 
 namespace blocknat {
 namespace {
@@ -98,6 +97,7 @@ Status check_limits(const Gateway& values, const Gateway& operator_values) {
 Gateway extract_reserved_fields(Gateway gateway) {
   copy_limits(Gateway(), gateway);
   gateway.clear_addresses();
+  gateway.clear_tenant_rules();
   // The planner owns these, or rejects their change for every role.
   gateway.clear_uid();
   gateway.clear_generation();
@@ -114,8 +114,8 @@ Status check_tenant_gateway(const Gateway& declared, const Gateway& current) {
   if (!MessageDifferencer::Equals(extract_reserved_fields(declared),
                                   extract_reserved_fields(current))) {
     return make_error(
-        "a tenant may change only addresses, limits and timeouts, and must repeat the other keys, "
-        "such as flow_log and denied_destinations");
+        "a tenant may change only addresses, limits, timeouts and tenant_rules, and must repeat "
+        "the other keys, such as flow_log and denied_destinations");
   }
   // A controller of release 0.2.0 passes a declaration on without the field.
   Gateway values = declared;
@@ -124,17 +124,14 @@ Status check_tenant_gateway(const Gateway& declared, const Gateway& current) {
 }
 
 Status check_restrictions_kept(const Gateway& source, const Gateway& destination) {
-  const auto has_rule = [&](const proto::DestinationRule& rule) {
-    return std::any_of(destination.denied_destinations().begin(),
-                       destination.denied_destinations().end(),
-                       [&](const auto& other) { return MessageDifferencer::Equals(rule, other); });
-  };
   if (source.flow_log() && !destination.flow_log()) {
     return make_error("flow_log is off");
   }
-  if (!std::all_of(source.denied_destinations().begin(), source.denied_destinations().end(),
-                   has_rule)) {
+  if (!includes_rules(destination.denied_destinations(), source.denied_destinations())) {
     return make_error("denied_destinations lacks a rule");
+  }
+  if (!includes_rules(source.exempt_destinations(), destination.exempt_destinations())) {
+    return make_error("exempt_destinations has a further rule");
   }
   // The tenant could return the destination to its operator's values afterwards.
   Gateway limits = get_operator_limits(destination);

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
+#include "state/resources/destination_policy.h"
 #include "state/resources/vm_interface.h"
 #include "state/resources/vm_prefixes.h"
 
@@ -141,6 +142,10 @@ Status validate_guest_id(std::string_view guest_id) {
 }
 
 Status validate_resource(const proto::Settings& settings) {
+  if (settings.denied_destinations_size() > kMaxDestinationRules) {
+    return make_error("denied_destinations: {} rules exceed the limit of {}",
+                      settings.denied_destinations_size(), kMaxDestinationRules);
+  }
   return validate_duration("host_timeout", settings.host_timeout_ms(), 1s, 24h);
 }
 
@@ -157,10 +162,7 @@ Status validate_resource(const proto::Gateway& gateway) {
   BLOCKNAT_RETURN_IF_ERROR(validate_name("tenant", gateway.tenant()));
   BLOCKNAT_RETURN_IF_ERROR(validate_addresses(gateway));
   BLOCKNAT_RETURN_IF_ERROR(validate_port_limits(gateway));
-  if (gateway.denied_destinations_size() > kMaxDeniedDestinations) {
-    return make_error("denied_destinations: {} rules exceed the limit of {}",
-                      gateway.denied_destinations_size(), kMaxDeniedDestinations);
-  }
+  BLOCKNAT_RETURN_IF_ERROR(check_rule_count(gateway, /*region_rule_count=*/0));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("reuse_delay", gateway.reuse_delay_ms(), 0s, 1h));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("tcp_established_timeout",
                                              gateway.tcp_established_timeout_ms(), 100ms, 120h));
@@ -198,6 +200,14 @@ Status validate_resource(const proto::Vm& vm) {
   }
   BLOCKNAT_RETURN_IF_ERROR(validate_prefixes(vm));
   return validate_routable("address", vm.address());
+}
+
+Status validate_resource(const proto::Tenant& tenant) {
+  return validate_name("name", tenant.name());
+}
+
+Status validate_resource(const proto::VmLimit& limit) {
+  return validate_name("name", limit.name(), kMaxGuestIdLength);
 }
 
 }  // namespace blocknat

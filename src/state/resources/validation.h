@@ -8,7 +8,6 @@
 namespace blocknat {
 
 inline constexpr int kMaxAddressesPerGateway = 256;
-inline constexpr int kMaxDeniedDestinations = 64;
 
 /// Returns whether `name` has 1 to 63 letters, digits, `.`, `_` or `-` and starts with a letter
 /// or digit. Such a name is safe in URLs, file names, metric labels and command arguments.
@@ -24,5 +23,7 @@ Status validate_resource(const proto::Border& border);
 Status validate_resource(const proto::Host& host);
 Status validate_resource(const proto::Gateway& gateway);
 Status validate_resource(const proto::Vm& vm);
+Status validate_resource(const proto::Tenant& tenant);
+Status validate_resource(const proto::VmLimit& limit);
 
 }  // namespace blocknat

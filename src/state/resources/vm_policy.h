@@ -1,20 +1,53 @@
 #pragma once
 
-#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
 
 #include "state/resources/resource_set.h"
 
+/// The policy in force on a VM, from the settings, its tenant, its gateway and its VmLimits.
 namespace blocknat {
 
-/// Returns whether an agent without Feature::GuestIds could attach `vm` to another guest.
-inline bool is_restricted(const proto::Vm& vm) {
-  return !vm.guest_id().empty();
-}
+const proto::Tenant* find_tenant(const ResourceSet& resources, const proto::Gateway& gateway);
 
-inline bool has_restricted_vm(const ResourceSet& resources, const proto::Host& host) {
-  return std::ranges::any_of(resources.get_host_vm_uids(host.uid()), [&](std::uint64_t vm_uid) {
-    return is_restricted(*resources.get_vms().find_by_uid(vm_uid));
-  });
-}
+/// Returns whether `vm` or its tenant is suspended.
+bool is_suspended(const ResourceSet& resources, const proto::Vm& vm);
+
+/// Returns the limits that have the name or the `guest_id` of `vm`.
+std::vector<const proto::VmLimit*> list_vm_limits(const ResourceSet& resources,
+                                                  const proto::Vm& vm);
+
+/// Returns `gateway` with its tenant's ceilings applied.
+proto::Gateway resolve_gateway(const ResourceSet& resources, proto::Gateway gateway);
+/// Returns `vm` with its tenant's suspension, and with `limits`.
+proto::Vm resolve_vm(const ResourceSet& resources, proto::Vm vm);
+/// Returns the lowest limits of `vm`, its gateway and its tenant.
+proto::TrafficLimits resolve_limits(const ResourceSet& resources, const proto::Vm& vm);
+
+/// Each returns `digest` combined with the versions of the other resources that resolve_gateway or
+/// resolve_vm reads. A VM's tenant counts only with its gateway.
+std::uint64_t hash_policy(std::uint64_t digest, const ResourceSet& resources,
+                          const proto::Gateway& gateway);
+std::uint64_t hash_policy(std::uint64_t digest, const ResourceSet& resources, const proto::Vm& vm);
+
+/// The gateways and VMs whose policy depends on some tenants and VM limits.
+class PolicyTargets {
+ public:
+  /// Ignores a reference to another kind of resource.
+  void add_resource(proto::ResourceKind kind, const std::string& name);
+
+  std::vector<const proto::Gateway*> list_gateways(const ResourceSet& resources) const;
+  /// Scans every VM, if a limit was added.
+  std::vector<const proto::Vm*> list_vms(const ResourceSet& resources) const;
+
+ private:
+  std::set<std::string> tenant_names_;
+  boost::unordered_flat_set<std::string> limit_names_;
+};
+
+/// Returns whether an agent of release 0.2.0 could attach `vm` to another guest, or would ignore
+/// one of its rules or limits.
+bool is_restricted(const ResourceSet& resources, const proto::Vm& vm);
+bool has_restricted_vm(const ResourceSet& resources, const proto::Host& host);
 
 }  // namespace blocknat

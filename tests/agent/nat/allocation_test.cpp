@@ -134,6 +134,46 @@ TEST_F(AllocationTest, RefusesDeniedDestinations) {
   open_connection({vm});
 }
 
+TEST_F(AllocationTest, ExemptionCancelsOnlyTheRegionsRules) {
+  using enum flow::RuleKind;
+  const auto match_ports = [](std::uint16_t first, std::uint16_t last, flow::RuleKind kind) {
+    return flow::DeniedDestination{{0, 0}, first, last, 0, kind};
+  };
+  gateway.denied_destinations = {match_ports(1, 2, RegionDenial), match_ports(2, 6, Exemption),
+                                 match_ports(3, 3, GatewayDenial), match_ports(4, 4, TenantDenial),
+                                 match_ports(1, 5, TenantAllowance)};
+  reset_translator();
+  grant_blocks(1);
+  for (std::uint16_t port = 1; port <= 7; ++port) {
+    EXPECT_EQ(static_cast<bool>(send_datagram(vm, port, {kServer.address, port})),
+              port == 2 || port == 5)
+        << port;
+  }
+}
+
+TEST_F(AllocationTest, RegionsRuleEndsAnIdleFlowThatTheGatewaysRuleHasKept) {
+  grant_blocks(1);
+  Connection connection = open_connection({vm});
+  for (const flow::RuleKind kind : {flow::RuleKind::GatewayDenial, flow::RuleKind::RegionDenial}) {
+    gateway.denied_destinations = {{{0, 0}, 0, 65535, 0, kind}};
+    translator->set_gateway(gateway, current_time);
+    advance_time(1s);
+    EXPECT_EQ(send_from_server(connection, kTcpAck, 10), kind == flow::RuleKind::GatewayDenial);
+  }
+}
+
+TEST_F(AllocationTest, OwnLimitOfAVmOutlastsAChangeOfItsGateway) {
+  grant_blocks(1);
+  VmConfig config = make_vm_config(vm);
+  config.limits.max_connection_rate = 2;
+  update_vm(config);
+  gateway.max_connection_rate_per_vm = 100;
+  translator->set_gateway(gateway, current_time);
+  EXPECT_TRUE(send_datagram(vm, 1) && send_datagram(vm, 2));
+  EXPECT_FALSE(send_datagram(vm, 3));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::VmRateLimit], 1U);
+}
+
 TEST_F(AllocationTest, RefusesEverySynPastThePortLimitAndCountsItForTheVm) {
   gateway.max_ports_per_vm = 70;
   reset_translator();

@@ -269,6 +269,13 @@ TEST_F(VerifiedFlowTest, ObeysTheGatewaysLimitsAndIsLogged) {
   EXPECT_EQ(get_counters().refusals[RefusalReason::DeniedDestination], 1U);
 }
 
+TEST_F(VerifiedFlowTest, EndsWhenTheRegionDeniesItsDestination) {
+  const Endpoint endpoint = send_query().value();
+  gateway.denied_destinations = {{{0, 0}, 53, 53, 0, flow::RuleKind::RegionDenial}};
+  reconfigure_gateway();
+  EXPECT_FALSE(send_answer(endpoint));
+}
+
 TEST_F(VerifiedFlowTest, RequestsAReadyBlockOnlyIfThePoolHasOne) {
   ASSERT_TRUE(send_query());
   EXPECT_EQ(get_demand().desired_block_count, 1U);

@@ -80,6 +80,14 @@ def declare_guest_ids(cluster):
     return result.returncode == 0
 
 
+def deny_mail(cluster):
+    """Returns False while a node lacks the feature."""
+    manifest = json.dumps({"settings": {"denied_destinations": [{"ports": 25}]}})
+    result = cluster.run_cli("apply", "-f", "-", "--dry-run", input=manifest, check=False)
+    assert result.returncode == 0 or "denied_destinations" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
 @pytest.mark.parametrize("order", ["controller-host-border", "controller-border-host"])
 def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_region, tmp_path, order):
     cluster = start_release(start_region, tmp_path)
@@ -96,13 +104,14 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
         # The feature does not concern the borders.
         if not all(name.startswith("border") for name in node_names[node_names.index(node_name):]):
             assert not declare_guest_ids(cluster)
+        assert not deny_mail(cluster)
         UPGRADE_STEPS[node_name.split("-")[0]](cluster, node_name, datagram_flows)
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
         for pair in pairs:
             assert_connected(pair[::-1])
     assert len(pairs) == 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
 
-    wait_until(lambda: declare_guest_ids(cluster))
+    wait_until(lambda: declare_guest_ids(cluster) and deny_mail(cluster))
     for pair in pairs:
         assert_connected(pair[::-1])
 

@@ -7,7 +7,7 @@ from tcp_pairs import TcpServer
 
 GUEST = {"gateway": "shop", "address": "10.0.0.77"}
 SCOPED_READS = {"/v1/vms", "/v1/gateways", "/v1/hosts", "/v1/borders", "/v1/flows", "/v1/top", "/v1/status",
-                "/v1/version", "/v1/identities"}
+                "/v1/version", "/v1/identities", "/v1/tenants", "/v1/vm_limits"}
 
 
 @pytest.fixture
@@ -26,6 +26,7 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     pairs = [server.open_pairs(f"vm-{index}") for index in range(4)]
     assert all(pairs)
     own_names = [vm["name"] for vm in admin.get(f"/v1/vms?{own_filter}")["vms"]]
+    admin.send_request("POST", "/v1/apply", {"tenants": [{"name": "globex"}], "vm_limits": [{"name": "vm-3"}]})
     session = ApiSession(shared_cluster, role, name)
 
     assert list_names(session, "vms") == own_names
@@ -34,6 +35,7 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     assert session.get("/v1/vms/vm-0/diagnosis")["vm"] == "vm-0"
     assert list_names(session, "gateways") == (["shop"] if role == "tenant" else [])
     assert list_names(session, "borders") == []
+    assert list_names(session, "tenants") == list_names(session, "vm_limits") == []
     for target in ("vms/vm-3", "vms/vm-3/diagnosis", "flows?vm=vm-3", "flows?gateway=blog", "top?host=host-1",
                    "gateways/blog", "hosts/host-1"):
         session.send_request("GET", f"/v1/{target}", expected_status=404)
