@@ -1,10 +1,20 @@
 #include "apps/cli/command.h"
 
 #include "apps/cli/result_printer.h"
-#include "base/default_ports.h"
 #include "install/client_renewal.h"
 
 namespace blocknat::cli {
+namespace {
+
+void print_warning(const std::string& reason) {
+  fmt::print(stderr, "warning: {}\n", reason);
+}
+
+Result<api::ApiClient> create_context_client(const api::ClientContext& context) {
+  return api::ApiClient::create(context, {.report_stale_response = print_warning});
+}
+
+}  // namespace
 
 Result<api::ClientContext> resolve_context(const GlobalOptions& options) {
   api::ClientContext context;
@@ -12,28 +22,22 @@ Result<api::ClientContext> resolve_context(const GlobalOptions& options) {
     BLOCKNAT_ASSIGN_OR_RETURN(path, options.context_file.empty()
                                         ? api::find_context_file()
                                         : Result<std::filesystem::path>(options.context_file));
-    BLOCKNAT_ASSIGN_OR_RETURN(file_context, api::read_context_file(path));
+    BLOCKNAT_ASSIGN_OR_RETURN(file_context, api::read_unresolved_context(path));
     context = file_context;
   }
   if (!options.credentials_directory.empty()) {
     context.credentials_directory = options.credentials_directory;
   }
   if (!options.servers.empty()) {
-    context.servers.clear();
+    context.server_names = options.servers;
   }
-  for (const std::string& server : options.servers) {
-    BLOCKNAT_ASSIGN_OR_RETURN(endpoint, parse_endpoint(server, kApiPort));
-    context.servers.push_back(endpoint);
-  }
+  BLOCKNAT_RETURN_IF_ERROR(api::resolve_servers(context));
+  std::ranges::for_each(context.warnings, print_warning);
   return context;
 }
 
 Result<api::ApiClient> create_client(const GlobalOptions& options) {
-  BLOCKNAT_ASSIGN_OR_RETURN(context, resolve_context(options));
-  const auto print_warning = [](const std::string& reason) {
-    fmt::print(stderr, "warning: {}\n", reason);
-  };
-  return api::ApiClient::create(context, {.report_stale_response = print_warning});
+  return resolve_context(options).and_then(create_context_client);
 }
 
 void set_action(CLI::App& command, std::function<Status()> action) {
@@ -49,13 +53,13 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 void set_api_action(CLI::App& command, const GlobalOptions& options,
                     std::function<Status(api::ApiClient&)> action) {
   set_action(command, [&options, action = std::move(action)]() -> Status {
-    BLOCKNAT_ASSIGN_OR_RETURN(client, create_client(options));
-    BLOCKNAT_RETURN_IF_ERROR(action(client));
     BLOCKNAT_ASSIGN_OR_RETURN(context, resolve_context(options));
+    BLOCKNAT_ASSIGN_OR_RETURN(client, create_context_client(context));
+    BLOCKNAT_RETURN_IF_ERROR(action(client));
     if (const Status status =
             install::maintain_client_certificate(client, context.credentials_directory);
         !status) {
-      fmt::print(stderr, "warning: {}\n", status.error().message);
+      print_warning(status.error().message);
     }
     return {};
   });

@@ -14,7 +14,7 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--context", options.context_file, "File that names the servers and credentials")
       ->type_name("FILE");
   app.add_option("--server", options.servers, "API endpoints of the controllers, comma-separated")
-      ->type_name("ADDRESS[:PORT]")
+      ->type_name("HOST[:PORT]")
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_option("--credentials", options.credentials_directory,

@@ -188,7 +188,7 @@ Status save_controller_files(const InstallLayout& layout, const Key& store_key,
 
 /// Makes the existing context use the credentials of `role`, unless it uses the admin's.
 Status switch_context(const InstallLayout& layout, Role role) {
-  BLOCKNAT_ASSIGN_OR_RETURN(context, api::read_context_file(layout.get_context_file()));
+  BLOCKNAT_ASSIGN_OR_RETURN(context, api::read_unresolved_context(layout.get_context_file()));
   for (const Role kept_role : {role, Role::Admin}) {
     if (std::error_code error; fs::equivalent(context.credentials_directory,
                                               layout.get_credentials_directory(kept_role), error)) {

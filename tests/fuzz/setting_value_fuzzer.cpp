@@ -1,5 +1,6 @@
 // A bandwidth, prefix or duration that parses must format to a text with the same value.
 
+#include "api/client/server_names.h"
 #include "base/bandwidth.h"
 #include "base/check.h"
 #include "base/prefix.h"
@@ -31,5 +32,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (parse_duration(text).value_or(0s) % 1us == 0s) {  // format_duration has no smaller unit.
     check_round_trip(text, parse_duration, format_duration);
   }
+  BLOCKNAT_CHECK(!parse_endpoint(text, /*default_port=*/1) || api::validate_server(text));
   return 0;
 }

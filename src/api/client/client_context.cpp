@@ -1,10 +1,12 @@
 #include "api/client/client_context.h"
 
+#include <fmt/format.h>
 #include <yaml-cpp/emitter.h>
 
+#include <algorithm>
 #include <cstdlib>
 
-#include "base/default_ports.h"
+#include "api/client/server_names.h"
 #include "config/yaml_reader.h"
 
 namespace blocknat::api {
@@ -49,20 +51,43 @@ Result<fs::path> find_context_file() {
       "--credentials");
 }
 
+Status resolve_servers(ClientContext& context) {
+  context.servers.clear();
+  for (const std::string& name : context.server_names) {
+    BLOCKNAT_RETURN_IF_ERROR(validate_server(name));
+    const Result<std::vector<Endpoint>> endpoints = resolve_server(name);
+    if (!endpoints) {
+      context.warnings.push_back(endpoints.error().message);
+      continue;
+    }
+    for (const Endpoint endpoint : *endpoints) {
+      if (std::ranges::count(context.servers, endpoint) == 0) {
+        context.servers.push_back(endpoint);
+      }
+    }
+  }
+  return context.servers.empty() ? make_error("{}", fmt::join(context.warnings, "; ")) : Status();
+}
+
 Result<ClientContext> read_context_file(const fs::path& path) {
+  BLOCKNAT_ASSIGN_OR_RETURN(context, read_unresolved_context(path));
+  BLOCKNAT_RETURN_IF_ERROR(resolve_servers(context));
+  return context;
+}
+
+Result<ClientContext> read_unresolved_context(const fs::path& path) {
   BLOCKNAT_ASSIGN_OR_RETURN(document, config::read_yaml_file(path));
   return config::decode_document(*document, [&](const config::ConfigNode& root) {
     root.check_keys({"servers", "credentials"});
     ClientContext context{.credentials_directory =
                               path.parent_path() / root.at("credentials").as_string()};
     for (const config::ConfigNode& server : root.at("servers").get_items()) {
-      const auto endpoint = parse_endpoint(server.as_string(), kApiPort);
-      if (!endpoint) {
-        server.throw_error(endpoint.error().message);
+      if (const Status status = validate_server(server.as_string()); !status) {
+        server.throw_error(status.error().message);
       }
-      context.servers.push_back(*endpoint);
+      context.server_names.push_back(server.as_string());
     }
-    if (context.servers.empty()) {
+    if (context.server_names.empty()) {
       root.at("servers").throw_error("expected at least one server");
     }
     return context;
@@ -72,8 +97,13 @@ Result<ClientContext> read_context_file(const fs::path& path) {
 std::string format_context(const ClientContext& context) {
   YAML::Emitter emitter;
   emitter << YAML::BeginMap << "servers" << YAML::BeginSeq;
-  for (const Endpoint server : context.servers) {
-    emitter << to_string(server);
+  for (const std::string& name : context.server_names) {
+    emitter << name;
+  }
+  if (context.server_names.empty()) {
+    for (const Endpoint server : context.servers) {
+      emitter << to_string(server);
+    }
   }
   emitter << YAML::EndSeq << "credentials" << context.credentials_directory.string()
           << YAML::EndMap;
