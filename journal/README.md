@@ -39,6 +39,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Failing closed without the agent](decisions/absent-agent.md): socket filters stop a VM at a change, and a guard process keeps them alive.
 - [The systemd units](decisions/systemd-units.md): starts and reloads report their outcome, and are tested under QEMU.
 - [Forwarding rules](decisions/forwarding-rules.md): the host routes an unbridged VM's packets, so that its IP firewall sees them.
+- [The CNI plugin](decisions/cni-plugin.md): each ADD has a random guest ID, so the kernel's labels are the only state.
 - [Guest identity](decisions/guest-identity.md): an alternative interface name binds a VM to its guest.
 - [Guest IDs](decisions/guest-ids.md): the orchestrator labels each device, and a guest behind a switch must answer ARP.
 

@@ -97,6 +97,7 @@ json::object connect_container(const Request& request, ContainerLink& link,
   const unsigned interface_index = link.get_container_end().index;
   std::vector<Route> routes;
   require_success(ErrorCode::InvalidConfig, link.run_inside([&]() -> Status {
+    BLOCKNAT_RETURN_IF_ERROR(check_routing_rules(address));
     // Without a bridge, the host's proxy ARP could take the packets.
     if (link.get_host_end().master_index == 0) {
       BLOCKNAT_RETURN_IF_ERROR(add_permanent_neighbor(interface_index, kNextHopAddress,
@@ -162,6 +163,7 @@ void collect_garbage(const Request& request) {
 
 /// A later plugin that has replaced a route has also removed it from the result.
 Status check_routes(const Request& request, unsigned interface_index) {
+  BLOCKNAT_RETURN_IF_ERROR(check_routing_rules(request.addresses.front()));
   BLOCKNAT_ASSIGN_OR_RETURN(routes, list_nat_routes(interface_index));
   const json::value* list = request.previous_result.if_contains("routes");
   for (const json::value& item :

@@ -144,6 +144,25 @@ Result<std::vector<Route>> list_nat_routes(unsigned interface_index) {
   return routes;
 }
 
+Status check_routing_rules(Ipv4Address source) {
+  // The dummy address of RFC 7600 stands for the internet.
+  constexpr Ipv4Address kDestination(192, 0, 0, 8);
+  RoutingRequest request(RTM_GETROUTE, /*flags=*/0,
+                         rtmsg{.rtm_family = AF_INET,
+                               .rtm_dst_len = 32,
+                               .rtm_src_len = 32,
+                               .rtm_flags = RTM_F_LOOKUP_TABLE});
+  nlmsghdr* message = request.get_message();
+  mnl_attr_put_u32(message, RTA_DST, convert_byte_order(kDestination.get_value()));
+  mnl_attr_put_u32(message, RTA_SRC, convert_byte_order(source.get_value()));
+  if (request.execute() && get_body<rtmsg>(message).rtm_table != RT_TABLE_MAIN) {
+    return make_error(
+        "a routing rule of the container, as from the plugin sbr, sends {} past the NAT",
+        to_string(source));
+  }
+  return {};
+}
+
 Status delete_nat_routes(unsigned interface_index) {
   BLOCKNAT_ASSIGN_OR_RETURN(routes, list_nat_routes(interface_index));
   // The routes to the NAT go first, so that no internal prefix takes them meanwhile.

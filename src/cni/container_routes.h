@@ -26,6 +26,9 @@ Result<std::vector<Route>> add_nat_routes(unsigned interface_index,
 /// Returns the routes of add_nat_routes, unless they are for another interface.
 Result<std::vector<Route>> list_nat_routes(unsigned interface_index);
 
+/// Fails if a routing rule keeps the packets from `source` away from those routes.
+Status check_routing_rules(Ipv4Address source);
+
 Status delete_nat_routes(unsigned interface_index);
 
 }  // namespace blocknat::cni

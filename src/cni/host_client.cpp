@@ -9,7 +9,6 @@
 #include "install/client_renewal.h"
 #include "io/device/guest_label.h"
 #include "io/device/interfaces.h"
-#include "io/transport/tls_context.h"
 #include "state/resources/resource_kind.h"
 
 namespace blocknat::cni {
@@ -18,18 +17,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr unsigned kTooManyRequests = 429;
-
-std::string read_host_name(const api::ClientContext& context) {
-  const TlsContext tls =
-      require_success(ErrorCode::InvalidConfig, TlsContext::load(context.credentials_directory));
-  const PeerIdentity& identity = tls.get_identity();
-  if (identity.role != Role::Hypervisor) {
-    throw PluginError(ErrorCode::InvalidConfig,
-                      "context: the certificate in {} has the role {}, and not hypervisor",
-                      context.credentials_directory.string(), to_string(identity.role));
-  }
-  return identity.name;
-}
 
 std::string get_text(const json::value& object, std::string_view key) {
   const json::value* value = object.as_object().if_contains(key);
@@ -48,14 +35,19 @@ bool is_orphaned(const json::value& vm) {
 
 HostClient::HostClient(const std::filesystem::path& context_path, Duration timeout)
     : context_(require_success(ErrorCode::InvalidConfig, api::read_context_file(context_path))),
-      host_name_(read_host_name(context_)),
       client_(require_success(
           ErrorCode::InvalidConfig,
           api::ApiClient::create(context_, {.retry_timeout = timeout,
                                             .request_timeout = timeout,
                                             .report_stale_response = [this](const auto& reason) {
                                               stale_reason_ = reason;
-                                            }}))) {}
+                                            }}))) {
+  if (const Role role = client_.get_identity().role; role != Role::Hypervisor) {
+    throw PluginError(ErrorCode::InvalidConfig,
+                      "context: the certificate in {} has the role {}, and not hypervisor",
+                      context_.credentials_directory.string(), to_string(role));
+  }
+}
 
 json::object HostClient::send_request(std::string_view method, const std::string& target,
                                       const std::string& body, Duration wait) {
@@ -72,7 +64,7 @@ json::object HostClient::send_request(std::string_view method, const std::string
 }
 
 json::object HostClient::get_host() {
-  return send_request("GET", "/v1/hosts/" + api::encode_url_component(host_name_));
+  return send_request("GET", "/v1/hosts/" + api::encode_url_component(get_host_name()));
 }
 
 json::array HostClient::list_vms(const std::string& guest_id) {
@@ -80,7 +72,8 @@ json::array HostClient::list_vms(const std::string& guest_id) {
   std::string page_token;
   do {
     json::object page = send_request(
-        "GET", api::make_target("/v1/vms", {{"host", host_name_}, {"page_token", page_token}}));
+        "GET",
+        api::make_target("/v1/vms", {{"host", get_host_name()}, {"page_token", page_token}}));
     for (json::value& vm : page.at("vms").as_array()) {
       if (guest_id.empty() || get_text(vm, "guest_id") == guest_id) {
         vms.push_back(std::move(vm));
@@ -98,7 +91,7 @@ std::string HostClient::query_attachment_error(std::string_view vm_name) {
 }
 
 void HostClient::declare_vm(proto::Vm vm, Duration wait) {
-  vm.set_host(host_name_);
+  vm.set_host(get_host_name());
   send_request("PUT", api::make_target("/v1/vms/" + vm.name(), {{"wait", format_duration(wait)}}),
                json::serialize(config::encode_resource(vm)), wait);
 }

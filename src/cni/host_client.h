@@ -15,7 +15,7 @@ class HostClient {
   HostClient(const HostClient&) = delete;
   HostClient& operator=(const HostClient&) = delete;
 
-  const std::string& get_host_name() const { return host_name_; }
+  const std::string& get_host_name() const { return client_.get_identity().name; }
   boost::json::object get_host();
   /// Returns the host's VMs, or only that of `guest_id`.
   boost::json::array list_vms(const std::string& guest_id = {});
@@ -36,7 +36,6 @@ class HostClient {
                                    const std::string& body = {}, Duration wait = {});
 
   api::ClientContext context_;
-  std::string host_name_;
   /// Why the last response may lack the latest changes, or empty.
   std::string stale_reason_;
   api::ApiClient client_;

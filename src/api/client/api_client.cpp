@@ -52,12 +52,14 @@ HttpRequest make_request(std::string_view method, const std::string& target,
 class ApiClient::Transport {
  public:
   Transport(const ClientContext& context, const TlsContext& tls, const Options& options)
-      : options_(options), servers_(context.servers) {
+      : options_(options), identity_(tls.get_identity()), servers_(context.servers) {
     for (const Endpoint server : servers_) {
       clients_.push_back(HttpClient::create(
           loop_, {.server = server, .tls = tls, .server_role = Role::Controller}));
     }
   }
+
+  const PeerIdentity& get_identity() const { return identity_; }
 
   /// Unless `is_repeatable`, an attempt without a response is the last one.
   Result<HttpResponse> send_with_failover(const HttpRequest& request, Duration wait,
@@ -145,6 +147,7 @@ class ApiClient::Transport {
   }
 
   Options options_;
+  PeerIdentity identity_;
   std::vector<Endpoint> servers_;
   EventLoop loop_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
@@ -197,6 +200,10 @@ std::string make_target(std::string_view path,
 Result<ApiClient> ApiClient::create(const ClientContext& context, const Options& options) {
   BLOCKNAT_ASSIGN_OR_RETURN(tls, TlsContext::load(context.credentials_directory));
   return ApiClient(std::make_shared<Transport>(context, tls, options));
+}
+
+const PeerIdentity& ApiClient::get_identity() const {
+  return transport_->get_identity();
 }
 
 Result<ApiResponse> ApiClient::send_request(std::string_view method, const std::string& target,

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "api/client/client_context.h"
+#include "base/identity.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "protocol/resources.pb.h"
@@ -57,6 +58,9 @@ class ApiClient {
   static Result<ApiClient> create(const ClientContext& context) {
     return create(context, Options{});
   }
+
+  /// Returns the subject of the client's certificate.
+  const PeerIdentity& get_identity() const;
 
   /// Returns an error only if no controller answered. `target` is a path with an optional query.
   /// `wait` extends the timeout of a request that asks the server to wait.

@@ -281,6 +281,31 @@ def test_container_without_a_default_route_sends_no_private_traffic_to_the_nat(r
     runtime.run_chain("check", network, container)
 
 
+def test_source_routing_that_would_bypass_the_nat_is_refused(runtime):
+    network = runtime.make_network("sbr", "10.15.0.0/24", other_plugins=[{"type": "sbr"}])
+
+    assert "past the NAT" in runtime.run_chain("add", network, runtime.create_container(), check=False).stderr
+
+
+def test_manuals_rule_closes_the_path_through_the_host(own_runtime):
+    runtime = own_runtime
+    [rule] = re.findall("`(iptables .*)`", (REPOSITORY_DIRECTORY / "docs/cni.md").read_text())
+    container = runtime.add_container(runtime.make_network("closed", "10.1.0.0/24", main_options={"bridge": "cni0"}))
+    outside = runtime.create_container()
+    runtime.host_namespace.run_script(f"""ip link add uplink up type veth peer name eth0 netns {outside.namespace.path}
+                                          ip address add 192.0.2.1/24 dev uplink""")
+    outside.namespace.run_script("ip link set eth0 up; ip address add 192.0.2.2/24 dev eth0")
+    container.namespace.run_script("ip route add 192.0.2.2 via 10.1.0.1")
+    sender, receiver = container.create_socket(), outside.create_socket()
+    assert get_source_address(sender, receiver, "192.0.2.2") == "192.0.2.1"
+
+    runtime.host_namespace.run_script(rule.replace("eth0", "uplink"))
+
+    sender.sendto(b"denied", receiver.getsockname())
+    container.open_flow()
+    assert not receive_token(receiver, b"denied", timeout=0.3)
+
+
 def test_manuals_configuration_connects_a_container(runtime):
     network = json.loads(re.search(r"```json\n(.*?)```", (REPOSITORY_DIRECTORY / "docs/cni.md").read_text(), re.S)[1])
     network["plugins"][0]["ipam"]["dataDir"] = str(runtime.directory)
