@@ -4,6 +4,7 @@
 #include <cmath>
 #include <iostream>
 #include <random>
+#include <thread>
 
 #include "bench/vhost/ring_load.h"
 #include "io/clock.h"
@@ -12,7 +13,7 @@
 namespace blocknat::bench {
 namespace {
 
-/// In flight, over all guests. No ring can overflow with it.
+/// In flight, over all guests, for each thread. No ring can overflow with it.
 constexpr double kWindowSize = 1500;
 constexpr std::uint32_t kMaxGuestWindowSize = 400;
 constexpr std::uint16_t kFirstPort = 1024;
@@ -20,7 +21,7 @@ constexpr std::uint32_t kPortCount = 60'000;
 constexpr std::size_t kDestinationCount = 1000;
 constexpr Duration kTimeout = 2s;
 
-struct Counts {
+struct alignas(64) Counts {
   std::uint64_t completed = 0;
   std::uint64_t refused = 0;
   std::uint64_t timed_out = 0;
@@ -44,7 +45,7 @@ std::vector<Ipv4Address> draw_destinations() {
 }
 
 /// One guest. Each slot of its window has one connection at a time, and its own range of ports.
-class Client {
+class alignas(64) Client {
  public:
   Client(std::uint32_t index, std::uint32_t window_size, std::unique_ptr<sim::VirtioDevice> device,
          std::span<const Ipv4Address> destinations, Counts& counts)
@@ -181,7 +182,7 @@ class Client {
 };
 
 /// Returns once every connection has ended.
-void run_slice(std::span<Client> clients, Duration duration) {
+void poll_clients(std::span<Client> clients, Duration duration) {
   const MonotonicTime end_time = get_monotonic_time() + duration;
   for (MonotonicTime check_time;;) {
     const MonotonicTime current_time = get_monotonic_time();
@@ -200,33 +201,57 @@ void run_slice(std::span<Client> clients, Duration duration) {
   }
 }
 
+/// The guests of one thread.
+struct ClientGroup {
+  Counts counts;
+  std::vector<Client> clients;
+};
+
+Counts run_slice(std::span<ClientGroup> groups, Duration duration) {
+  std::vector<std::thread> threads;
+  for (ClientGroup& group : groups) {
+    threads.emplace_back(poll_clients, std::span(group.clients), duration);
+  }
+  std::ranges::for_each(threads, &std::thread::join);
+  Counts total;
+  for (ClientGroup& group : groups) {
+    const Counts counts = std::exchange(group.counts, {});
+    total.completed += counts.completed;
+    total.refused += counts.refused;
+    total.timed_out += counts.timed_out;
+    total.wrong += counts.wrong;
+  }
+  return total;
+}
+
 }  // namespace
 
 Status run_clients(const Options& options) {
   const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
   const std::vector<Ipv4Address> destinations = draw_destinations();
-  Counts counts;
   double total_weight = 0;
   for (std::uint32_t index = 0; index < options.guest_count; ++index) {
     total_weight += 1 / std::sqrt(index + 1);
   }
-  std::vector<Client> clients;
+  std::vector<ClientGroup> groups(options.thread_count);
   for (std::uint32_t index = 0; index < options.guest_count; ++index) {
     BLOCKNAT_ASSIGN_OR_RETURN(
         device, sim::VirtioDevice::listen({.socket_path = get_guest_socket(options, index),
                                            .queue_size = 1024,
                                            .epoll_descriptor = epoll.get(),
                                            .epoll_tag = index}));
-    const auto window_size =
-        static_cast<std::uint32_t>(std::ceil(kWindowSize / std::sqrt(index + 1) / total_weight));
-    clients.emplace_back(index, std::min(window_size, kMaxGuestWindowSize), std::move(device),
-                         destinations, counts);
+    const auto window_size = static_cast<std::uint32_t>(
+        std::ceil(groups.size() * kWindowSize / std::sqrt(index + 1) / total_weight));
+    ClientGroup& group = groups[index % groups.size()];
+    group.clients.emplace_back(index, std::min(window_size, kMaxGuestWindowSize), std::move(device),
+                               destinations, group.counts);
   }
   while (true) {
     std::array<pollfd, 2> requests{{{STDIN_FILENO, POLLIN}, {epoll.get(), POLLIN}}};
     poll(requests.data(), requests.size(), -1);
     if (epoll_event event{}; epoll_wait(epoll.get(), &event, 1, 0) == 1) {
-      clients[event.data.u64].handle_socket_event();
+      const std::size_t index = event.data.u64;
+      groups[index % groups.size()].clients[index / groups.size()].handle_socket_event();
       continue;
     }
     double seconds = 0;
@@ -237,8 +262,8 @@ Status run_clients(const Options& options) {
       return {};
     }
     const MonotonicTime start_time = get_monotonic_time();
-    run_slice(clients, std::chrono::duration_cast<Duration>(seconds * 1s));
-    const auto [completed, refused, timed_out, wrong] = std::exchange(counts, {});
+    const auto [completed, refused, timed_out, wrong] =
+        run_slice(groups, std::chrono::duration_cast<Duration>(seconds * 1s));
     std::cout
         << fmt::format(
                R"({{"completed": {}, "refused": {}, "timed_out": {}, "wrong": {}, "seconds": {}}})",

@@ -1,4 +1,4 @@
-"""Saturates one packet thread between vhost-user rings. See docs/performance/paths.md."""
+"""Saturates the packet threads between vhost-user rings. See docs/performance/paths.md."""
 
 import argparse
 import collections
@@ -23,7 +23,7 @@ WARMUP_SECONDS = 6
 def measure_system(name: str, options: argparse.Namespace) -> dict[str, float]:
     """Exits if a guest gets a wrong packet."""
     with contextlib.ExitStack() as stack:
-        system = System(Path(stack.enter_context(tempfile.TemporaryDirectory())), stack)
+        system = System(Path(stack.enter_context(tempfile.TemporaryDirectory())), stack, options.threads)
         if name == "no NAT":
             system.start_plain_forwarder()
         elif name == "OVS":
@@ -47,6 +47,7 @@ def main() -> None:
     parser.add_argument("--ovs-directory", type=Path, required=True, help="Debian's unpacked packages")
     parser.add_argument("--reference-directory", type=Path, help="also measure the programs of another build")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS)
+    parser.add_argument("--threads", type=int, default=1, help="packet threads, each of which needs 3 CPUs")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=6, help="the measured time of each run")
     options = parser.parse_args()

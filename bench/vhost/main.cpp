@@ -24,6 +24,8 @@ int main(int argc, char** argv) {
   bool is_forwarder = false;
   app.add_option("directory", options.directory, "Of the sockets")->required();
   app.add_option("--guests", options.guest_count, "Number of guests")->check(CLI::Range(1, 200));
+  app.add_option("--threads", options.thread_count, "Threads of each role")
+      ->check(CLI::Range(1, 8));
   app.add_option("--tap", options.tap_name, "TAP device for the NIC's other frames");
   app.add_flag("--forward", is_forwarder, "Be the forwarder instead of the load");
   CLI11_PARSE(app, argc, argv);

@@ -11,32 +11,34 @@ using namespace vhost_path;
 /// Sends each frame to the guest that has its destination address, a burst for each guest.
 class GuestSwitch final : public FrameSink {
  public:
-  explicit GuestSwitch(std::deque<GuestNic>& nics) : nics_(nics), bursts_(nics.size()) {}
+  explicit GuestSwitch(std::deque<GuestNic>& nics) : nics_(nics) {}
 
   std::size_t send_frames(std::size_t /*queue_hint*/, std::span<const Frame> frames) override {
+    thread_local std::vector<std::vector<Frame>> bursts(nics_.size());
     for (const Frame& frame : frames) {
       const auto& ip = view_header<Ipv4Header>(frame.data + sizeof(EthernetHeader));
-      bursts_.at(ip.destination.get() - get_guest_address(0).get_value()).push_back(frame);
+      bursts.at(ip.destination.get() - get_guest_address(0).get_value()).push_back(frame);
     }
     std::size_t drop_count = 0;
-    for (std::size_t index = 0; index < bursts_.size(); ++index) {
-      drop_count += bursts_[index].empty() ? 0 : nics_[index].send_frames(0, bursts_[index]);
-      bursts_[index].clear();
+    for (std::size_t index = 0; index < bursts.size(); ++index) {
+      drop_count += bursts[index].empty() ? 0 : nics_[index].send_frames(0, bursts[index]);
+      bursts[index].clear();
     }
     return drop_count;
   }
 
  private:
   std::deque<GuestNic>& nics_;
-  std::vector<std::vector<Frame>> bursts_;
 };
 
 }  // namespace
 
 Status run_plain_forwarder(const Options& options) {
-  const std::string device = "net_vhost0,client=1,iface=" + (options.directory / "nic").string();
+  const std::string device =
+      fmt::format("net_vhost0,client=1,queues={},iface={}", options.thread_count,
+                  (options.directory / "nic").string());
   BLOCKNAT_RETURN_IF_ERROR(initialize_dpdk({device}));
-  BLOCKNAT_ASSIGN_OR_RETURN(uplink_nic, open_dpdk_nic(device, 1500, 1));
+  BLOCKNAT_ASSIGN_OR_RETURN(uplink_nic, open_dpdk_nic(device, 1500, options.thread_count));
   EventLoop loop;
   std::deque<GuestNic> nics;
   std::deque<ReadWatcher> watchers;
@@ -51,16 +53,19 @@ Status run_plain_forwarder(const Options& options) {
   }
   // Without the agent's maps, the thread passes every frame to a guest's TAP or an uplink's host.
   GuestSwitch guest_switch(nics);
-  const ForwardingState state{.uplinks = {{.nic = uplink_nic.get(), .host = &guest_switch}}};
+  const ForwardingState state{.thread_count = options.thread_count,
+                              .uplinks = {{.nic = uplink_nic.get(), .host = &guest_switch}}};
   const Guest guest{.tap = uplink_nic.get()};
   PacketThreads threads;
-  BLOCKNAT_ASSIGN_OR_RETURN(thread, PacketThread::start(state, 0, register_dpdk_thread));
-  threads.add_thread(std::move(thread));
+  for (std::size_t index = 0; index < options.thread_count; ++index) {
+    BLOCKNAT_ASSIGN_OR_RETURN(thread, PacketThread::start(state, index, register_dpdk_thread));
+    threads.add_thread(std::move(thread));
+  }
   {
     const PacketThreads::Pause pause(threads);
     threads.add_nic({.nic = uplink_nic.get(), .uplink = state.uplinks.data()}, 0);
-    for (GuestNic& nic : nics) {
-      threads.add_nic({.nic = &nic, .guest = &guest}, 0);
+    for (std::size_t index = 0; index < nics.size(); ++index) {
+      threads.add_nic({.nic = &nics[index], .guest = &guest}, index % options.thread_count);
     }
   }
   loop.run();

@@ -14,6 +14,8 @@ struct Options {
   /// Has the socket `nic`, and `guests/guestN`.
   std::filesystem::path directory;
   std::uint32_t guest_count = 20;
+  /// Of the forwarder, of the clients and of the servers each. The NIC has as many queues.
+  std::uint32_t thread_count = 1;
   /// The TAP device for the frames that are not the load's, or empty.
   std::string tap_name;
 };

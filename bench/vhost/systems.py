@@ -32,12 +32,21 @@ def get_addresses(guest_index: int) -> tuple[str, str]:
     return f"10.0.0.{5 + guest_index}", f"203.0.113.{1 + guest_index}"
 
 
-class System:
-    """The forwarder's packet thread has the last CPU, and the load's two threads have the two before it."""
+def format_cpus(cpus: list[int]) -> str:
+    return ",".join(map(str, cpus))
 
-    def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
-        self.directory, self.stack = directory, stack
-        *self.other_cpus, self.packet_cpu = sorted(os.sched_getaffinity(0))
+
+class System:
+    """The forwarder's packet threads have the last CPUs, and the load has twice as many before them."""
+
+    def __init__(self, directory: Path, stack: contextlib.ExitStack, thread_count: int = 1) -> None:
+        self.directory, self.stack, self.thread_count = directory, stack, thread_count
+        cpus = sorted(os.sched_getaffinity(0))
+        if len(cpus) < 3 * thread_count:
+            raise ValueError(f"thread_count={thread_count} needs {3 * thread_count} CPUs; found {len(cpus)}")
+        self.load_cpus, self.packet_cpus = cpus[-3 * thread_count:-thread_count], cpus[-thread_count:]
+        self.load_arguments = [BINARY_DIRECTORY / "ring_load", directory, f"--guests={GUEST_COUNT}",
+                               f"--threads={thread_count}"]
         self.process_ids: list[int] = []
         (directory / "guests").mkdir()
 
@@ -48,13 +57,10 @@ class System:
         return process
 
     def start_load(self, *arguments: str, prefix: tuple[str, ...] = ()) -> None:
-        self.load = self.start_process(*prefix, BINARY_DIRECTORY / "ring_load", self.directory,
-                                       f"--guests={GUEST_COUNT}", *arguments,
-                                       stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.load = self.start_process(*prefix, "taskset", "-c", format_cpus(self.load_cpus), *self.load_arguments,
+                                       *arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.run_load(0)
         wait_until((self.directory / "nic").exists, "the NIC's socket")
-        for thread, cpu in zip(Path(f"/proc/{self.load.pid}/task").iterdir(), reversed(self.other_cpus)):
-            os.sched_setaffinity(int(thread.name), {cpu})
 
     def run_load(self, seconds: float) -> dict[str, float]:
         assert self.load.stdout
@@ -66,8 +72,8 @@ class System:
 
     def start_plain_forwarder(self) -> None:
         self.start_load()
-        self.process_ids = [self.start_process("taskset", "-c", self.packet_cpu, BINARY_DIRECTORY / "ring_load",
-                                               self.directory, f"--guests={GUEST_COUNT}", "--forward").pid]
+        self.process_ids = [self.start_process("taskset", "-c", format_cpus(self.packet_cpus), *self.load_arguments,
+                                               "--forward").pid]
 
     def start_blocknat(self, program_directory: Path) -> None:
         """The load relays the host's control traffic to the underlay of a development cluster."""
@@ -94,8 +100,9 @@ class System:
         environment = Path(f"/proc/{host['pid']}/environ").read_text()
         daemon = self.start_process(
             "nsenter", f"--net=/proc/{host['pid']}/ns/net", program_directory / "blocknat-vhost", "--log-level=error",
-            f"--socket-directory={self.directory}/guests", f"--cpus={self.packet_cpu}",
-            f"--uplink=dpdk:eth0:net_vhost0,client=1,iface={self.directory}/nic",
+            f"--socket-directory={self.directory}/guests", f"--cpus={format_cpus(self.packet_cpus)}",
+            f"--threads={self.thread_count}",
+            f"--uplink=dpdk:eth0:net_vhost0,client=1,queues={self.thread_count},iface={self.directory}/nic",
             "--pin-directory", re.findall("BLOCKNAT_PIN_DIRECTORY=([^\0]+)", environment)[-1])
         vms = [{"name": f"guest{index}", "gateway": f"shop{index}", "host": "host-0", "address": private,
                 "interface": f"guest{index}"} for index, (private, _) in enumerate(addresses)]
@@ -119,7 +126,8 @@ class System:
         self.start_process("ovsdb-server", database, "--remote=punix:db.sock", "-vconsole:err", env=environment)
         wait_until((self.directory / "db.sock").exists, "ovsdb-server")
         # The exact-match cache only slows short connections down.
-        settings = ["dpdk-init=true", f"pmd-cpu-mask={1 << self.packet_cpu:#x}", "emc-insert-inv-prob=0",
+        cpu_mask = sum(1 << cpu for cpu in self.packet_cpus)
+        settings = ["dpdk-init=true", f"pmd-cpu-mask={cpu_mask:#x}", "emc-insert-inv-prob=0",
                     'dpdk-extra="--no-huge -m 1536 --legacy-mem --no-pci --no-shconf --no-telemetry"',
                     "n-revalidator-threads=1", "n-handler-threads=1"]
         run_tool("ovs-vsctl", "--no-wait", "init", "--", "set", "Open_vSwitch", ".",
