@@ -51,8 +51,8 @@ template <flow::Direction PacketDirection>
   }
 }
 
-/// Stage 3. `lookup.bucket` is not null.
-template <flow::Direction PacketDirection>
+/// Stage 3. `lookup.bucket` is not null. With `IsShared`, another CPU may have the record's line.
+template <flow::Direction PacketDirection, bool IsShared = false>
 [[gnu::always_inline]] inline void prefetch_record(FlowLookup& lookup) {
   const std::uint32_t tag = lookup.hash.get_tag();
   flow::Bucket* bucket = lookup.bucket;
@@ -83,7 +83,7 @@ template <flow::Direction PacketDirection>
     index = tag + __builtin_ctz(steps);
   }
   lookup.record = &bucket->flows[index % flow::kFlowsPerBucket];
-  __builtin_prefetch(lookup.record);
+  __builtin_prefetch(lookup.record, IsShared);
 }
 
 /// Stage 4: the counters that change if the packet ends the flow in `record`.

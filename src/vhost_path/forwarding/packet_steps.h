@@ -51,7 +51,7 @@ void Forwarder::prefetch_flows(std::span<Lookup> lookups) {
     }
     if (!kIsOutbound || lookup.parsed.protocol != IpProtocol::Tcp ||
         (view_header<TcpHeader>(&lookup.packet[sizeof(Ipv4Header)]).flags & kTcpSyn) == 0) {
-      nat::prefetch_record<PacketDirection>(lookup.flow);
+      nat::prefetch_record<PacketDirection, /*IsShared=*/true>(lookup.flow);
     }
     if (kIsOutbound && lookup.flow.record == nullptr) {
       nat::NewFlowPrefetcher& prefetcher = prefetchers_[new_flow_count++];

@@ -109,13 +109,23 @@ std::uint16_t SplitRing::load_head_index(std::size_t offset) const {
   return load_word(available_, kFirstEntryWord + ((position_ + offset) & (config_.size - 1U)));
 }
 
+std::size_t SplitRing::get_used_entry_offset(std::size_t offset) const {
+  return kFirstEntryWord * kWordSize +
+         ((position_ + offset) & (config_.size - 1U)) * sizeof(UsedEntry);
+}
+
+template <bool IsWritten>
 void SplitRing::prefetch_buffers(std::size_t chain_count) const {
+  constexpr std::size_t kEntriesPerLine = kCacheLineSize / sizeof(UsedEntry);
+  for (std::size_t offset = 0; offset < chain_count + kEntriesPerLine; offset += kEntriesPerLine) {
+    __builtin_prefetch(used_ + get_used_entry_offset(offset), 1);
+  }
   for (std::size_t offset = 0; offset < chain_count; ++offset) {
     const Descriptor head =
         load_descriptor(descriptors_, load_head_index(offset) & (config_.size - 1U));
     if (const std::uint8_t* data = memory_->translate_guest_range(head.address, 1).data()) {
-      __builtin_prefetch(data);
-      __builtin_prefetch(data + kCacheLineSize);
+      __builtin_prefetch(data, IsWritten);
+      __builtin_prefetch(data + kCacheLineSize, IsWritten);
     }
   }
 }
@@ -163,7 +173,7 @@ std::size_t SplitRing::receive_frames(std::span<Frame> frames, PacketArena& aren
   if (count == 0) {
     return 0;
   }
-  prefetch_buffers(count);
+  prefetch_buffers</*IsWritten=*/false>(count);
   const std::size_t max_byte_count = header_size_ + kMaxFrameSize;
   std::size_t offset = 0;
   for (; offset < count && has_frame_space(arena); ++offset) {
@@ -197,7 +207,8 @@ std::size_t SplitRing::send_frames(std::span<const Frame> frames) {
   const GuestMemory::AccessGuard guard(*memory_);
   const std::uint16_t previous_position = position_;
   std::uint16_t available_count = count_available_chains();
-  prefetch_buffers(std::min<std::size_t>({available_count, frames.size(), kMaxBurstSize}));
+  prefetch_buffers</*IsWritten=*/true>(
+      std::min<std::size_t>({available_count, frames.size(), kMaxBurstSize}));
   std::size_t drop_count = 0;
   while (!frames.empty()) {
     const std::uint16_t chain_count = send_frame(take_frame(frames), available_count);
@@ -260,8 +271,7 @@ std::uint16_t SplitRing::send_frame(std::span<const Frame> parts, std::uint16_t 
 void SplitRing::write_used_entry(std::size_t offset, std::uint16_t head_index,
                                  std::size_t byte_count) {
   const UsedEntry entry{head_index, static_cast<std::uint32_t>(byte_count)};
-  const std::size_t byte_offset =
-      kFirstEntryWord * kWordSize + ((position_ + offset) & (config_.size - 1U)) * sizeof entry;
+  const std::size_t byte_offset = get_used_entry_offset(offset);
   std::memcpy(used_ + byte_offset, &entry, sizeof entry);
   mark_dirty(config_.log_address + byte_offset, sizeof entry);
 }

@@ -63,6 +63,9 @@ class SplitRing {
   std::uint16_t count_available_chains() const;
   /// `offset` counts from `position_`.
   std::uint16_t load_head_index(std::size_t offset) const;
+  /// Returns the position in the used ring, in bytes.
+  std::size_t get_used_entry_offset(std::size_t offset) const;
+  template <bool IsWritten>
   void prefetch_buffers(std::size_t chain_count) const;
   /// Appends a chain's buffers until `list` has `max_byte_count`. Returns false if it is invalid.
   bool read_chain(std::uint16_t head_index, std::size_t max_byte_count, BufferList& list) const;
