@@ -35,8 +35,8 @@ struct OwnedRange {
   struct SweepTotals {
     bool has_stayed_closed = false;
     bool has_datagram_record = false;
-    /// Its records get no credit, and neither the lease nor the VM has changed in a way that ends
-    /// or moves them.
+    /// It has had no outage, and neither the lease nor the VM has changed in a way that ends or
+    /// moves its records.
     bool is_steady = false;
     std::uint32_t record_count = 0;
     std::int32_t outage_ms = 0;

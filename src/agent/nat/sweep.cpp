@@ -114,9 +114,9 @@ void Sweep::start_sweep() {
         .loss_ms = to_credit_ms(totals.loss - range.credited_totals.loss),
         .unconfirmed_ms = to_credit_ms(host_.outages.get_unconfirmed_time(address)),
         .totals = totals};
-    range.sweep_totals.is_steady =
-        range.sweep_totals.outage_ms <= 0 && range.sweep_totals.loss_ms <= 0 &&
-        range.lease->config.state != LeaseState::Withdrawn && !tables_.get_state().is_suspended;
+    range.sweep_totals.is_steady = range.sweep_totals.outage_ms <= 0 &&
+                                   range.lease->config.state != LeaseState::Withdrawn &&
+                                   !tables_.get_state().is_suspended;
   }
 }
 
@@ -154,8 +154,9 @@ template <bool IsTcp>
   }
   const std::int32_t age_ms = control.get_age_ms(start_ms_);
   const std::int32_t lifetime_ms = get_lifetime_ms(state, flow.protocol, control.state);
-  if (age_ms > lifetime_ms || (IsTcp ? flow::was_reset(control.flags) && !range.is_open
-                                     : may_have_stream(record, control, start_ms_))) {
+  if (age_ms > lifetime_ms ||
+      (IsTcp ? flow::was_reset(control.flags) && !range.is_open
+             : range.sweep_totals.loss_ms > 0 || may_have_stream(record, control, start_ms_))) {
     return false;
   }
   count_record(flow, &range, state);
