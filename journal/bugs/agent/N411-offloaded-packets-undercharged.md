@@ -8,6 +8,6 @@
 from a TAP. The agent and `blocknat-vhost` split a packet before they charge it, and were not affected.
 
 **Fix.** `count_wire_packets` derives the number from the payload and the segment size, for the limits and for the VM's
-packet counters. The limits charge each segment's headers. The byte counters still have one header for each offloaded packet.
+packet counters. The limits charge each segment's headers. So do the VM's byte counters, which billed up to 95% too little (N542).
 
-**Test.** `test_limit_counts_the_headers_of_every_offloaded_segment`.
+**Tests.** `test_limit_counts_the_headers_of_every_offloaded_segment`, `test_usage_counts_the_headers_of_every_segment`.

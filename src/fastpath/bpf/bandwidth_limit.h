@@ -17,8 +17,7 @@ BLOCKNAT_BPF_FUNCTION int admit_limited_packet(__sk_buff* buffer, int is_outboun
   const uint32_t segment_count = fastpath::count_wire_packets(packet);
   const flow::Transfer transfer{
       is_outbound != 0 ? flow::Direction::Outbound : flow::Direction::Inbound,
-      state->context.time_ns, segment_count,
-      state->length + (segment_count - 1) * packet.get_header_length()};
+      state->context.time_ns, segment_count, fastpath::count_wire_bytes(packet, segment_count)};
   return flow::admit_transfer(*limits, transfer) ? 1 : 0;
 }
 

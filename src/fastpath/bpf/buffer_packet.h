@@ -31,4 +31,9 @@ inline uint32_t count_wire_packets(const BufferPacket& packet) {
   return segment_size == 0 || payload_size == 0 ? 1 : (payload_size - 1) / segment_size + 1;
 }
 
+/// Returns the IP bytes of the `packet_count` packets on the wire.
+inline uint32_t count_wire_bytes(const BufferPacket& packet, uint32_t packet_count) {
+  return packet.get_length() + (packet_count - 1) * packet.get_header_length();
+}
+
 }  // namespace blocknat::fastpath

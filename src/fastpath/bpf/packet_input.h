@@ -69,8 +69,9 @@ template <Direction PacketDirection>
 void count_forwarded_packet(const __sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
   count_packet(PacketDirection == Direction::Outbound ? &Counters::outbound : &Counters::inbound,
                state.length);
+  const uint32_t packet_count = count_wire_packets({buffer, state});
   flow::count_traffic(vm, PacketDirection, call_helper<BPF_FUNC_get_smp_processor_id, uint32_t>(),
-                      count_wire_packets({buffer, state}), state.length);
+                      packet_count, count_wire_bytes({buffer, state}, packet_count));
 }
 
 }  // namespace blocknat::fastpath

@@ -84,6 +84,27 @@ def test_udp_segments_cross_a_virtual_underlay_without_a_daemon(create_cluster):
     wait_until(lambda: count_daemon_packets(cluster, server, client) == [0, 0])
 
 
+def test_usage_counts_the_headers_of_every_segment(create_cluster):
+    cluster = start_cluster(create_cluster)
+    client, server = open_udp_flow(cluster)
+    packet_count = 1
+
+    def is_sent_by_kernel():
+        nonlocal packet_count
+        initial_count = cluster.get_metric("host-0", "blocknat_agent_packets_total")
+        assert_segments_arrive(client, server, [10] * 30)
+        packet_count += 30
+        return cluster.get_metric("host-0", "blocknat_agent_packets_total") == initial_count
+
+    def find_usage():
+        status = cluster.get_json("get", "vm", "vm-0").get("status", {})
+        return status if status.get("outbound_packets") == packet_count else None
+
+    wait_until(is_sent_by_kernel)
+
+    assert wait_until(find_usage)["outbound_bytes"] == 28 * packet_count + 10 * (packet_count - 1) + len(b"request")
+
+
 def start_cluster_with_single_segments(create_cluster):
     """Returns a cluster whose host receives TCP replies as from a wire."""
     cluster = start_cluster(create_cluster)
