@@ -7,7 +7,6 @@ import argparse
 import contextlib
 import importlib
 import itertools
-import json
 import multiprocessing
 import pathlib
 import select
@@ -145,16 +144,15 @@ def measure_evacuation(packet_path: str, repeat_count: int) -> None:
             open_flows(guest, flow_count)
         samples = []
         for _ in range(repeat_count):
-            destination = get_other_host(guests[0])
+            source, destination = guests[0].host, get_other_host(guests[0])
             for guest in guests:
                 guest.switch_host(destination)
-            manifest = json.dumps({"vms": [guest.build_declaration(destination) for guest in guests]})
             start_time = time.monotonic()
-            region.cluster.run_cli("apply", "-f", "-", "--wait", input=manifest)
+            region.cluster.run_cli("host", "migrate", source, "--to", destination, "--wait")
             samples.append(1e3 * (time.monotonic() - start_time))
             check_flow_count(region, destination, vm_count * flow_count)
             time.sleep(1)
-        print(packet_path, f"vms={vm_count} flows_per_vm={flow_count} apply_wait_ms={format_samples(samples)}",
+        print(packet_path, f"vms={vm_count} flows_per_vm={flow_count} wait_ms={format_samples(samples)}",
               flush=True)
 
 

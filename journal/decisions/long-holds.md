@@ -45,12 +45,13 @@ acknowledgment of the same size, so both flows are the same sequence of observab
 
 | Option | Why not |
 | --- | --- |
-| Hold every sustained QUIC flow | A hold is 480 times as long as the usual 180 s. One connection a second to one address reserves 64,512 ports in 18 hours. |
-| Hold those above some duration | The same for a crawler of large files, and a shorter stream still has no hold. |
+| Hold every QUIC flow | A hold is 480 times as long as the usual 180 s. In `quic.yaml`, an agent that held every answered flow refused 25% of the second crawler's and 99% of the third's (one run). |
+| Hold those of 2 s or more | That scenario refused none (one run), but it has only 18 s of crawling. About 3% of its flows are that long, so crawlers in turn would reserve an address in about 6 minutes (extrapolated). A shorter stream still has no hold. |
+| Accept only long headers until the next flow's handshake has a reply | The stream may resume later, and the next flow need not be QUIC. |
 | Filter by connection ID | A client may choose an empty one, and changes it in encrypted frames. |
 | Read the idle timeout from the Initial packet | It needs AES and a TLS parser in the kernel program, and shows only what the peer should do. |
 
-What remains is the assumption that a QUIC peer without acknowledgments stops within `udp_timeout` plus `reuse_delay` (RFC 9000, section 10.1).
+A flow of 2 s or more that the agent cuts off, as for a deleted VM, is held, because that is no end by the client. What remains is the assumption that a QUIC peer without acknowledgments stops within `udp_timeout` plus `reuse_delay` (RFC 9000, section 10.1).
 
 **Representation.** One entry has a destination, an owner, an end time and a bit for each of 64 adjacent ports. It belongs to ports
 and not to a block, so slices, other block sizes and removed addresses need no code. Above 32 entries per group, the largest class is merged:
@@ -79,6 +80,21 @@ each of six weakened rules.
 without UDP other than DNS, after a reboot in a short pool. A probation from the change of guest was tried earlier, and missed a change before the reboot.
 
 **Every hold lasts 5 s** (N44), unless its tuple has a long hold. Applying that to a restarted hold too had refused 39% in `reassignment-after-release`.
+
+## What no design can do (N341)
+
+Take two runs in which a VM sends one datagram and nothing arrives for a hold. In one the peer never sends, and in the other it streams and all is lost. Every node has the same
+inputs in both, so it gives the tuple to another VM in both or in neither, and the next packet is then identical to a reply. Only the second choice is safe, and it means a hold of a day for every
+unanswered datagram: 300 one-way sockets a second, as in N253, would reserve an address toward their server in under 4 minutes. The same argument applies to a host that
+dies before its report, since P4 lets a stream begin while no controller runs. `tests/assumptions` shows the first case, and those of N310 and N305.
+
+| Option for a dead host | Why not |
+| --- | --- |
+| Hold all UDP tuples of its blocks | In a full pool, a reboot would cost its VMs their UDP for a day. |
+| The same only while the pool has room | The pool may fill during that day, and a zone's loss would reserve a third of the leased blocks. |
+| A signal from the kernel program at the first evidence | It shortens the window from up to 10 s to about 1 s, for a sweep each second of every VM with a stream, and closes nothing. |
+
+A host that was only cut off now reports its holds on revoked blocks even after they have become free.
 
 ## Measurements
 

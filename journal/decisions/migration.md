@@ -46,6 +46,11 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - Q2, from a second review: a switchover during the source hook's scan made it declare the VM again. It now reads the guest's state again first.
 - N440, from an independent tester: the log refused a destination's long holds once the move had ended without a transfer, for example by a deletion of the VM.
   It now accepts any host's holds on a block whose VM is detached, as it does on a revoked block.
+- In a mass move, over 1% of new connections repeated their first packet. A transfer took longer than `kMaxTransferWait`, so SYNs went through the source, and met borders that had
+  the transfer. The destination now sends the unanswered SYNs and DNS queries again under the new lease. With 15 of 30 hosts emptied on three busy cores, the slowest of 27,198 TCP
+  set-ups took 1,030, 1,005 and 1,005 ms before, and 411, 143 and 220 ms after, in alternate runs. A longer wait was rejected, because it lengthens every gap while no leader answers.
+- N521: a controller that had just started, and led, had heard no agent yet. It refused an announcement, and took the source of a declaration for disconnected, which ended the flows.
+  A registered host now counts as capable until its first heartbeat, for up to 3.5 s. `LeaderThatHasJustStarted...` fails without the fix.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open
@@ -53,7 +58,7 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
 - The VM's counters in `get vms` restart. The source's last 5 s of usage stay in its `usage` file if it is powered off at once.
 - `lookup` names no VM for the lease of a host between two overlapping moves, if the second was declared before the first transfer.
 - `migrate_vms` works only on the datagram path, and the audit's moves are unannounced.
-- When 2,000 VMs move at once, over 1% of new connections repeat their first packet. The cause is not confirmed: probably a transfer takes longer than
-  `kMaxTransferWait`, and packets that are then relayed reach a source whose lease has ended.
+- A datagram other than a DNS query is lost if it goes through the source just as the borders get the transfer.
+- Emptying 100 hosts was measured at 16 connections/s per host, not at the peak's 500.
 - Evaluating a VM's ports when it is unfrozen may slow such an evacuation: 400 VMs on two busy cores took 588 ms (550-611) with it and 465 ms (427-515) without.
 - The hook finds no VM that is named `NAME.HOST`.

@@ -22,6 +22,7 @@ ControllerCore::ControllerCore(ControllerOptions options, store::LogStore& store
       history_(log_, loader_),
       checkpointer_(store, *options_.task_runner, options_.max_entries_per_checkpoint),
       peers_(options_.name, options_.controller_names),
+      hosts_(current_time),
       border_publisher_(log_, loader_, output,
                         {*options_.task_runner, boot_id_, options_.snapshot_chunk_bytes}),
       agent_publisher_(log_.get_revealed_state(), output),

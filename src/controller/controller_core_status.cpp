@@ -79,7 +79,8 @@ HostStatus ControllerCore::get_host_status(HostId host_id) {
 }
 
 HostMoveSupport ControllerCore::get_move_support(HostId host_id) const {
-  return hosts_.get_record(host_id).get_move_support(current_time_);
+  return hosts_.get_move_support(host_id, get_state().get_incarnation(host_id).number != 0,
+                                 current_time_);
 }
 
 std::vector<BorderStatus> ControllerCore::get_border_statuses() const {

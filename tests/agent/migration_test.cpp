@@ -46,6 +46,23 @@ TEST_F(MigrationTest, FlowThatStartsDuringTheTransferUsesTheTransferredLease) {
   EXPECT_EQ(destination.tunneled_packets[0].lease_id, kTransferredLeaseId);
 }
 
+TEST_F(MigrationTest, UnansweredQueryThatWentThroughTheSourceIsRepeatedAfterTheTransfer) {
+  source.commit();
+  announce_move();
+  switch_guest();
+  declare_move();
+  ASSERT_TRUE(
+      destination.send_reply(destination.send_request(5000, kMovedVmId).value(), kPeerEndpoint));
+  const TunneledPacket lost_request = destination.send_request(5001, kMovedVmId).value();
+  destination.tunneled_packets.clear();
+
+  transfer_block();
+
+  ASSERT_EQ(destination.tunneled_packets.size(), 1);
+  EXPECT_EQ(destination.tunneled_packets[0].lease_id, kTransferredLeaseId);
+  EXPECT_EQ(destination.tunneled_packets[0].bytes, lost_request.bytes);
+}
+
 TEST_F(MigrationTest, SecondMoveDuringAResizeKeepsTheFlowsThatTheFirstRebinds) {
   constexpr VmId kSecondMoveId{13};
   std::vector requests = {open_flow()};

@@ -76,6 +76,18 @@ TEST_F(MovePlanningTest, VmLeavesASilentHostWithoutAMove) {
   EXPECT_TRUE(get_moves().empty());
 }
 
+TEST_F(MovePlanningTest, LeaderThatHasJustStartedMovesTheFlowsOfHostsThatItHasNotHeard) {
+  agents[0].is_connected = agents[1].is_connected = false;
+  for (std::size_t index = 0; index < 3; ++index) {
+    start_controller(index);
+  }
+  run_for(2s);
+
+  migrate_vm(proto::VmMigration::COMPLETE, "host-1");
+
+  EXPECT_EQ(get_moves().size(), 1);
+}
+
 TEST_F(MovePlanningTest, HypervisorNeedsConsentAndTheGuestId) {
   declare_vm("host-0", "guest");
   proto::ApplyRequest request = make_migration(proto::VmMigration::COMPLETE, "host-1");

@@ -260,6 +260,29 @@ std::optional<LeaseId> Arrival::resolve_alias(LeaseId alias) const {
   return state_.phase() == State::SETTLING ? LeaseId(entry->second.lease_id) : alias;
 }
 
+void Arrival::send_to_source(LeaseId alias, std::span<const std::uint8_t> packet) {
+  services_.send_frame(get_peer(), alias, packet);
+  const MonotonicTime current_time = services_.translator.get_current_time();
+  if (!view_header<Ipv4Header>(packet.data()).is_fragment() &&
+      services_.translator.is_flow_unanswered(alias, packet, current_time)) {
+    first_packets_.push_packet(alias, packet, current_time);
+    while (first_packets_.has_excess(current_time)) {
+      first_packets_.pop_packet();
+    }
+  }
+}
+
+void Arrival::repeat_first_packets(MonotonicTime current_time) {
+  while (first_packets_.get_size() != 0) {
+    const PacketQueue::Entry entry = first_packets_.pop_packet();
+    const LeaseId lease_id(ranges_.at(entry.lease_id.get_value()).lease_id);
+    if (lease_id != entry.lease_id && current_time - entry.time < PacketQueue::kMaxAge &&
+        services_.translator.is_flow_unanswered(lease_id, entry.bytes, entry.time)) {
+      services_.send_to_border(lease_id, entry.bytes);
+    }
+  }
+}
+
 bool Arrival::awaits_transfer_of(Endpoint endpoint) const {
   const auto next_entry = aliases_by_block_.upper_bound(endpoint);
   if (!is_in_transit() || next_entry == aliases_by_block_.begin()) {
@@ -475,6 +498,7 @@ void Arrival::finish_rebinding(MonotonicTime current_time) {
   withdraw_aliases(current_time);
   ++services_.counters.completed_moves;
   enter_phase(State::SETTLING);
+  repeat_first_packets(current_time);
 }
 
 void Arrival::resume_transfer() {

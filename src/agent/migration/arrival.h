@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "agent/migration/packet_queue.h"
 #include "agent/migration/relay_retention.h"
 #include "agent/migration/slice_receiver.h"
 #include "agent/migration/source_leases.h"
@@ -44,6 +45,8 @@ class Arrival {
   /// Lets the leader transfer the VM's own blocks without its shared ones, whose flows then end.
   void abandon_shared_blocks(std::string_view reason);
 
+  /// Sends a packet that was translated under `alias` to the source.
+  void send_to_source(LeaseId alias, std::span<const std::uint8_t> packet);
   /// Returns the lease that `alias` stands for now, or nothing if it is not an alias of this move.
   std::optional<LeaseId> resolve_alias(LeaseId alias) const;
   /// Returns whether `endpoint` is on a block that the borders may already send to this host.
@@ -89,6 +92,7 @@ class Arrival {
   /// Returns true when the table uses the transferred leases.
   bool rebind_slice(MonotonicTime current_time);
   void finish_rebinding(MonotonicTime current_time);
+  void repeat_first_packets(MonotonicTime current_time);
 
   Services& services_;
   State state_;
@@ -116,6 +120,9 @@ class Arrival {
   /// See MoveReport.needs_shared_blocks.
   bool needs_shared_blocks_ = true;
   MonotonicTime search_time_;
+  /// The recent SYNs and DNS queries that went through the source. A border that has the transfer
+  /// drops those, so the unanswered ones are sent again.
+  PacketQueue first_packets_;
   std::optional<TableRebinder> rebinder_;
   /// By alias. The lease ID is the alias itself, until the block is transferred.
   TableRebinder::Leases ranges_;

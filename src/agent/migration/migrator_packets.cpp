@@ -180,9 +180,9 @@ bool Migrator::divert_inbound(LeaseId lease_id, std::span<const std::uint8_t> pa
 }
 
 void Migrator::send_to_source(LeaseId alias, std::span<const std::uint8_t> packet) {
-  for (const auto& [move_id, arrival] : arrivals_) {
+  for (auto& [move_id, arrival] : arrivals_) {
     if (arrival.is_in_transit() && arrival.resolve_alias(alias)) {
-      services_.send_frame(arrival.get_peer(), alias, packet);
+      arrival.send_to_source(alias, packet);
       return;
     }
   }

@@ -128,7 +128,8 @@ MoveConditions MovePlanner::get_conditions(MonotonicTime current_time) const {
     return {};
   }
   return {&state.get_moves(), [this, current_time](HostId host_id) {
-            return view_.hosts.get_record(host_id).get_move_support(current_time);
+            return view_.hosts.get_move_support(
+                host_id, builder_.get_state().get_incarnation(host_id).number != 0, current_time);
           }};
 }
 

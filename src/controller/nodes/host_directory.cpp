@@ -21,10 +21,22 @@ bool HostDirectory::claim_relay(const proto::HostHeartbeat& heartbeat, Monotonic
   return true;
 }
 
+HostMoveSupport HostDirectory::get_move_support(HostId host_id, bool is_registered,
+                                                MonotonicTime current_time) const {
+  const HostRecord& record = get_record(host_id);
+  const bool is_connected = record.is_connected(current_time);
+  if (is_registered && !record.has_heartbeat &&
+      (is_connected || current_time - start_time_ < kHostConnectionTimeout)) {
+    return {.has_feature = true, .is_connected = true};
+  }
+  return {has_feature(record.node_version.features(), Feature::Migration), is_connected};
+}
+
 void HostDirectory::record_heartbeat(const proto::HostHeartbeat& heartbeat,
                                      MonotonicTime current_time) {
   HostRecord& record = records_[HostId(heartbeat.host_id())];
   record.report_time = current_time;
+  record.has_heartbeat = true;
   record.applied_revision = from_proto(heartbeat.applied_revision());
   record.config_digest = heartbeat.config_digest();
   record.lease_digest = heartbeat.lease_digest();

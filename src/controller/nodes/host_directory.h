@@ -21,9 +21,6 @@ struct HostRecord {
   bool is_connected(MonotonicTime current_time) const {
     return report_time && current_time - *report_time < kHostConnectionTimeout;
   }
-  HostMoveSupport get_move_support(MonotonicTime current_time) const {
-    return {has_feature(node_version.features(), Feature::Migration), is_connected(current_time)};
-  }
 
   /// When any controller last heard the host's current incarnation.
   std::optional<MonotonicTime> report_time;
@@ -35,6 +32,7 @@ struct HostRecord {
   Revision applied_revision;
   std::uint64_t config_digest = 0;
   std::uint64_t lease_digest = 0;
+  bool has_heartbeat = false;
   bool is_opening_interfaces = false;
   std::string statistics;
   proto::NodeVersion node_version;
@@ -43,6 +41,8 @@ struct HostRecord {
 /// What the controllers and borders have heard from each host. None of it is in the log.
 class HostDirectory {
  public:
+  explicit HostDirectory(MonotonicTime start_time) : start_time_(start_time) {}
+
   /// Returns whether peers need `heartbeat`, which is not yet recorded, and if so notes the time.
   bool claim_relay(const proto::HostHeartbeat& heartbeat, MonotonicTime current_time);
   void record_heartbeat(const proto::HostHeartbeat& heartbeat, MonotonicTime current_time);
@@ -56,10 +56,15 @@ class HostDirectory {
   void remove_undeclared_hosts(const ResourceSet& resources);
   /// Returns an empty record for a host that has not been heard.
   const HostRecord& get_record(HostId host_id) const;
+  /// A registered host whose first heartbeat may be on its way counts as capable. Otherwise a
+  /// controller that has just started would end the flows of each VM that migrates.
+  HostMoveSupport get_move_support(HostId host_id, bool is_registered,
+                                   MonotonicTime current_time) const;
   /// Returns the hosts whose last heartbeat lacks Feature::GuestIds.
   const std::set<HostId>& get_outdated_hosts() const { return outdated_hosts_; }
 
  private:
+  MonotonicTime start_time_;
   boost::unordered_flat_map<HostId, HostRecord> records_;
   std::set<HostId> outdated_hosts_;
   const HostRecord empty_record_;
