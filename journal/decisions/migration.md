@@ -51,6 +51,10 @@ An unannounced one adds a commit, two TLS handshakes and the opening of the inte
   set-ups took 1,030, 1,005 and 1,005 ms before, and 411, 143 and 220 ms after, in alternate runs. A longer wait was rejected, because it lengthens every gap while no leader answers.
 - N521: a controller that had just started, and led, had heard no agent yet. It refused an announcement, and took the source of a declaration for disconnected, which ended the flows.
   A registered host now counts as capable until its first heartbeat, for up to 3.5 s. `LeaderThatHasJustStarted...` fails without the fix.
+- N522: once a failure was reported, the benchmark showed that 138 of a million records had not fit the destination. A table may be 78% full, and another hash seed then
+  fills both buckets of too many tuples. The destination's table is now at most half full. `EveryFlowOfADenseTableFitsTheDestination` fails without that.
+- A tester, a model, found three more. N541: `flows`, `diagnose` and `get vms` showed a sealed source's table as current. N549: new UDP flows got no refusal while the source was silent.
+  N551: a repeated `host migrate --wait` found no VM, and so waited for no move.
 - Removing the rule that a host seals only blocks that the log has given it has no counterexample in the model. It serves progress, not safety.
 
 ## Open

@@ -218,6 +218,23 @@ TEST_F(FailedMigrationTest, AnnouncementFailsIfTheSourceIsNeverHeard) {
   EXPECT_THAT(get_move_report().failure(), HasSubstr("does not answer over TCP on 10.2.0.1:6081"));
 }
 
+TEST_F(FailedMigrationTest, NewDatagramFlowsAreRefusedWhileTheSourceIsSilent) {
+  destination.committed.mutable_config()->mutable_settings()->set_host_timeout_ms(30'000);
+  open_flow();
+  announce_move();
+  sender_name = "other";
+  switch_guest();
+  run_for(4s);
+
+  destination.send_request(5000, kMovedVmId);
+  EXPECT_TRUE(destination.vm_packets.empty());
+  destination.send_request(5001, kMovedVmId);
+
+  ASSERT_EQ(destination.vm_packets.size(), 1);
+  EXPECT_EQ(view_header<Ipv4Header>(destination.vm_packets[0].second.data()).protocol,
+            IpProtocol::Icmp);
+}
+
 TEST_F(FailedMigrationTest, DestinationIgnoresBlocksThatTheLogHasNotGivenTheSource) {
   edit_message = [](proto::MigrationMessage& message) {
     if (message.slice().is_final()) {

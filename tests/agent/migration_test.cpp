@@ -106,6 +106,35 @@ TEST_F(MigrationTest, SecondMoveDuringAResizeKeepsTheFlowsThatTheFirstRebinds) {
   }
 }
 
+TEST_F(MigrationTest, EveryFlowOfADenseTableFitsTheDestination) {
+  open_flow();
+  const nat::FlowTables& tables = get_vm(source, kVmId).get_tables();
+  const flow::VmState& state = tables.get_state();
+  const auto is_dense = [&] {
+    return !tables.is_moving() && state.record_count > 200'000 &&
+           state.record_count > 0.77 * flow::kFlowsPerBucket * state.tables.bucket_count;
+  };
+  for (std::uint32_t index = 0; !is_dense(); ++index) {
+    ASSERT_LT(index, 1'000'000);
+    std::array<std::uint8_t, 64> buffer{};
+    const std::array packets = {
+        build_tcp_packet(buffer, {.source = {kVmAddress, 5000},
+                                  .destination = {Ipv4Address(0x08000000 + index), 80},
+                                  .flags = kTcpSyn})};
+    source.core->handle_device_packets(kVmId, packets, source.current_time);
+    source.advance_time(10us);
+    source.tunneled_packets.clear();
+  }
+  const int record_count = state.live_count;
+
+  announce_move();
+  run_for(900ms);
+  switch_guest();
+
+  EXPECT_EQ(destination.get_host().get_migrator().get_counters().lost_records, 0);
+  EXPECT_GE(count_moved_records(), record_count);
+}
+
 TEST_F(MigrationTest, AgentWithAnotherCertificateMovesNoFlow) {
   open_flow();
   sender_name = "other";

@@ -260,6 +260,7 @@ void Departure::export_slice(MonotonicTime current_time) {
   slice.set_copy_id(copy_id_);
   slice.set_sequence(++sequence_);
   slice.set_slot_count(exporter_->get_slot_count());
+  slice.set_record_count(std::max(flow::load_shared(tables.get_state().record_count), 0));
   slice.set_record_format_version(kRecordFormatVersion);
   if (has_sent_final_slice_) {
     finish_slice(*vm, slice);

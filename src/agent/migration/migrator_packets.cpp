@@ -39,12 +39,19 @@ std::optional<std::uint16_t> find_public_port(flow::Direction direction,
   return endpoint ? std::optional(endpoint->port) : std::nullopt;
 }
 
-bool is_connection_request(std::span<const std::uint8_t> packet) {
+/// Returns whether the outbound `packet` is a SYN, or a datagram without a flow in the VM's table.
+bool is_first_packet(const nat::Vm& vm, std::span<const std::uint8_t> packet) {
   ParsedPacket parsed;
-  return parse_packet(packet, parsed) == ParseStatus::Ok && parsed.kind == PacketKind::Tcp &&
-         !parsed.is_fragment &&
-         flow::is_initial_syn(
-             view_header<TcpHeader>(packet.data() + parsed.ip_header_length).flags);
+  if (parse_packet(packet, parsed) != ParseStatus::Ok || parsed.is_fragment) {
+    return false;
+  }
+  if (parsed.kind == PacketKind::Tcp) {
+    return flow::is_initial_syn(
+        view_header<TcpHeader>(packet.data() + parsed.ip_header_length).flags);
+  }
+  flow::Context context = vm.get_tables().make_context();
+  context.key = nat::make_key(flow::Direction::Outbound, parsed);
+  return !flow::find_flow<flow::Direction::Outbound>(context, vm.get_tables().get_state());
 }
 
 }  // namespace
@@ -139,7 +146,7 @@ bool Migrator::divert_outbound(VmId vm_id, std::span<const std::uint8_t> packet,
     vm_deadline_ = current_time;
   }
   if (is_copying(vm_id) && find_arrival(vm_id)->is_source_silent() &&
-      is_connection_request(packet)) {
+      is_first_packet(*vm, packet)) {
     refuse_packet(vm_id, packet);
   } else {
     queue_packet(vm_id, {}, packet, current_time);

@@ -10,12 +10,19 @@ namespace blocknat::migration {
 namespace {
 
 constexpr std::size_t kMaxSliceBytes = 1 << 20;
+constexpr std::uint32_t kMaxSlotCount = flow::kMaxBucketCount * flow::kFlowsPerBucket;
 constexpr int kMaxHoldCount = 1 << 20;
 
 bool is_valid_lease(const proto::SealedLease& lease) {
   return std::has_single_bit(lease.port_count()) && lease.port_count() <= kMaxBlockSize &&
          lease.first_port() >= kFirstLeasedPort && lease.first_port() <= UINT16_MAX &&
          lease.first_port() % lease.port_count() == 0;
+}
+
+/// The records of a dense table would not all fit one of the same size with another hash seed.
+std::uint32_t choose_slot_count(const proto::FlowSlice& slice) {
+  const std::uint32_t record_count = std::min(slice.record_count(), slice.slot_count());
+  return std::clamp(2 * record_count, slice.slot_count(), kMaxSlotCount);
 }
 
 }  // namespace
@@ -25,8 +32,8 @@ Status SliceReceiver::add_slice(proto::FlowSlice slice) {
     return make_error("the source sends record_format_version={}, and this agent reads {}",
                       slice.record_format_version(), kRecordFormatVersion);
   }
-  if (slice.slot_count() > flow::kMaxBucketCount * flow::kFlowsPerBucket ||
-      slice.records().size() > kMaxSliceBytes || slice.records().size() % sizeof(FlowRecord) != 0 ||
+  if (slice.slot_count() > kMaxSlotCount || slice.records().size() > kMaxSliceBytes ||
+      slice.records().size() % sizeof(FlowRecord) != 0 ||
       !std::all_of(slice.leases().begin(), slice.leases().end(), is_valid_lease)) {
     return make_error("the source sent an invalid slice with slot_count={} and {} bytes of records",
                       slice.slot_count(), slice.records().size());
@@ -45,12 +52,13 @@ Status SliceReceiver::add_slice(proto::FlowSlice slice) {
 Result<std::optional<proto::FlowSlice>> SliceReceiver::apply_slice(nat::Vm& vm,
                                                                    MigrationCounters& counters) {
   if (!importer_) {
-    const std::uint32_t slot_count = slices_.begin()->second.slot_count();
-    BLOCKNAT_ASSIGN_OR_RETURN(is_ready, prepare_empty_table(vm.get_tables(), slot_count));
+    const proto::FlowSlice& first_slice = get_next_slice();
+    BLOCKNAT_ASSIGN_OR_RETURN(is_ready,
+                              prepare_empty_table(vm.get_tables(), choose_slot_count(first_slice)));
     if (!is_ready) {
       return std::nullopt;
     }
-    importer_.emplace(move_id_, slot_count);
+    importer_.emplace(move_id_, first_slice.slot_count());
   }
   proto::FlowSlice slice = std::move(slices_.extract(++sequence_).mapped());
   long_holds_.MergeFrom(slice.long_holds());

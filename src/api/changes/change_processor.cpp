@@ -10,7 +10,7 @@
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
 #include "api/changes/zone_warnings.h"
-#include "api/move_failures.h"
+#include "api/move_status.h"
 #include "api/router.h"
 #include "api/status/status_encoding.h"
 #include "io/clock.h"
@@ -96,6 +96,7 @@ struct ChangeOptions {
   bool is_confirmed = false;
   Duration wait{};
   std::uint64_t request_id = 0;
+  std::optional<HostMigration> host_migration;
 };
 
 struct PreparedChange {
@@ -187,7 +188,10 @@ PreparationResult prepare_change(const ResourceSet& resources,
   } else if (options.wait > 0s) {
     change.rollout.emplace(resources, change.request);
     change.previous_hosts.emplace(resources, change.request);
-    change.move_failures.emplace(resources, change.request);
+    change.move_failures.emplace(resources, change.request, options.host_migration);
+    if (options.host_migration) {
+      change.previous_hosts->await_all_moves(options.host_migration->source);
+    }
   }
   return change;
 }
@@ -346,7 +350,8 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
   Timer poll_timer_{context_.loop, [this] { poll_rollout(); }};
 };
 
-void ChangeProcessor::start_change(Request& request, Decoder decode, const Responder& respond) {
+void ChangeProcessor::start_change(Request& request, Decoder decode, const Responder& respond,
+                                   std::optional<HostMigration> host_migration) {
   ChangeOptions options{
       .actor = *request.peer,
       .scope = request.scope,
@@ -354,7 +359,8 @@ void ChangeProcessor::start_change(Request& request, Decoder decode, const Respo
       .is_dry_run = request.get_flag("dry_run"),
       .is_confirmed = request.get_flag("confirm"),
       .wait = request.get_duration("wait", 0s, kMaxWait),
-      .request_id = request.id};
+      .request_id = request.id,
+      .host_migration = std::move(host_migration)};
   context_.require_caught_up();
   const bool is_worker_full = request.body.size() > kMaxInlineBodyBytes &&
                               context_.planning_worker.get_pending_count() >= kMaxQueuedManifests;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "api/api_context.h"
+#include "api/move_status.h"
 
 namespace blocknat::api {
 
@@ -17,7 +18,8 @@ class ChangeProcessor {
   explicit ChangeProcessor(ApiContext& context) : context_(context) {}
 
   /// Honours the request's `dry_run`, `confirm` and `wait` parameters. May throw ApiError.
-  void start_change(Request& request, Decoder decode, const Responder& respond);
+  void start_change(Request& request, Decoder decode, const Responder& respond,
+                    std::optional<HostMigration> host_migration = {});
 
  private:
   class Operation;

@@ -59,7 +59,7 @@ void PreviousHostTracker::add_move_sources(const ClusterState& state,
     const std::string& host = move.source().host();
     const bool is_pending =
         move.is_declared() || move.is_cancelled()
-            ? named_vms_.contains(move.source().name())
+            ? named_vms_.contains(move.source().name()) || host == emptied_host_
             : announced_names_.contains(move.source().name()) && !move.is_connected();
     if (is_pending && std::ranges::count(names, host) == 0) {
       names.push_back(host);

@@ -17,6 +17,8 @@ class PreviousHostTracker {
   /// `resources` is the state before the request is committed.
   PreviousHostTracker(const ResourceSet& resources, const proto::ApplyRequest& request);
 
+  /// Also waits for the moves of other VMs from the host `name`.
+  void await_all_moves(std::string name) { emptied_host_ = std::move(name); }
   /// Returns the names of those that have neither applied the loss nor been fenced. The state of
   /// `control_plane` must include `revision`, at which the request was committed.
   std::vector<std::string> poll_pending_hosts(controller::ControlPlane& control_plane,
@@ -43,6 +45,7 @@ class PreviousHostTracker {
   std::map<std::string, NamedVm> named_vms_;
   /// The VMs whose announced destination must have heard their source.
   std::set<std::string> announced_names_;
+  std::optional<std::string> emptied_host_;
   bool is_prune_;
   /// The only host that the request's scope includes.
   std::optional<std::string> scope_host_;

@@ -250,8 +250,13 @@ void add_change_routes(Router& router, ApiContext& context) {
             std::bind_front(make_migration_decoder, proto::VmMigration::ALLOW));
   add_route("POST", "/v1/vms/{}/cancel-migration",
             std::bind_front(make_migration_decoder, proto::VmMigration::CANCEL));
-  add_route("POST", "/v1/hosts/{}/migrate",
-            std::bind_front(make_host_migration_decoder, std::ref(context)), {"host"});
+  router.add_route("POST", "/v1/hosts/{}/migrate", Access::ScopedWriter,
+                   [processor, &context](Request& request, const Responder& respond) {
+                     processor->start_change(request, make_host_migration_decoder(context, request),
+                                             respond,
+                                             HostMigration{request.name, request.get_text("host")});
+                   },
+                   {"host", "dry_run", "confirm", "wait"});
   add_route("POST", "/v1/borders/{}/drain", std::bind_front(make_border_drain_decoder, true));
   add_route("POST", "/v1/borders/{}/undrain", std::bind_front(make_border_drain_decoder, false));
   add_route("POST", "/v1/addresses/{}/drain",

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/move_status.h"
 #include "api/server/routes.h"
 #include "api/server/vm_scope.h"
 #include "api/status/diagnosis.h"
@@ -80,7 +81,8 @@ json::object encode_top_vm(ApiContext& context, const ScopedVm& entry,
   row["gateway"] = entry.vm.gateway();
   row["host"] = entry.vm.host();
   row["suspended"] = is_suspended(context.get_resources(), entry.vm);
-  row["stale"] = !result.responses.contains(HostId(entry.vm.host_uid()));
+  row["stale"] = !result.responses.contains(HostId(entry.vm.host_uid())) ||
+                 find_switched_move(context.control_plane.get_state(), entry.vm) != nullptr;
   const proto::Gateway* gateway =
       context.get_resources().get_gateways().find_by_uid(entry.vm.gateway_uid());
   if (gateway != nullptr && !entry.usage.refusals().empty()) {
@@ -149,6 +151,12 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
                 }
                 const bool is_truncated = scope.is_truncated || flows.size() < live_flow_count;
                 json::array warnings = describe_unanswered_hosts(context.get_resources(), result);
+                for (const auto& [attachment_id, entry] : scope.vms) {
+                  if (const proto::Move* move =
+                          find_switched_move(context.control_plane.get_state(), entry.vm)) {
+                    warnings.emplace_back(describe_switched_move(*move));
+                  }
+                }
                 if (is_truncated) {
                   warnings.emplace_back(fmt::format(
                       "showing {} of {}{} flows; select a VM, host or gateway, or raise the limit",
@@ -224,6 +232,9 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
       .is_host_connected =
           context.control_plane.get_host_status(HostId(vm.host_uid())).is_connected,
       .do_new_addresses_need_probation = context.get_leases().do_new_addresses_need_probation()};
+  if (const proto::Move* move = find_switched_move(context.control_plane.get_state(), vm)) {
+    input.switched_move = describe_switched_move(*move);
+  }
   input.overloads.add_host(context.control_plane, context.require_resource<proto::Host>(vm.host()));
   request.parameters["vm"] = vm.name();
   VmScope selected;

@@ -243,6 +243,13 @@ void check_suspension(const DiagnosisInput& input, Findings& findings) {
   }
 }
 
+void check_move(const DiagnosisInput& input, Findings& findings) {
+  if (input.switched_move) {
+    findings.push_back({false, "switched", fmt::format("The {}.", *input.switched_move),
+                        "Complete the move with `blocknat vm migrate`."});
+  }
+}
+
 void check_routing(const DiagnosisInput& input, Findings& findings) {
   if (input.border_outage) {
     findings.push_back({true, "no_forwarding_border",
@@ -358,8 +365,8 @@ OperatorPolicy collect_operator_policy(const ResourceSet& resources, const proto
 std::vector<Finding> diagnose_vm(const DiagnosisInput& input) {
   Findings findings;
   for (const auto run_check :
-       {check_control_plane, check_host, check_overloads, check_suspension, check_routing,
-        check_address_probes, check_pool, check_refusals, check_drops}) {
+       {check_control_plane, check_host, check_overloads, check_suspension, check_move,
+        check_routing, check_address_probes, check_pool, check_refusals, check_drops}) {
     run_check(input, findings);
   }
   std::ranges::sort(findings, {}, [](const Finding& finding) {

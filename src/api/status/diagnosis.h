@@ -41,6 +41,8 @@ struct DiagnosisInput {
   bool names_vms = false;
   bool has_leader = true;
   bool is_host_connected = true;
+  /// From describe_switched_move.
+  std::optional<std::string> switched_move;
   /// See LeaseMap::do_new_addresses_need_probation.
   bool do_new_addresses_need_probation = false;
   /// The agent's current counters, or its last report if it did not answer.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "api/move_failures.h"
+#include "api/move_status.h"
 #include "api/status/policy_status.h"
 #include "api/status/routing_summary.h"
 #include "api/timestamp.h"
@@ -213,7 +213,8 @@ json::object encode_status(ApiContext& context, const proto::Gateway& gateway) {
 json::object encode_status(ApiContext& context, const proto::Vm& vm) {
   json::object status = encode_usage(context.usage_cache.get_vm_usage(vm, get_monotonic_time()));
   add_policy_status(context.get_resources(), vm, status);
-  status["stale"] = context.usage_cache.is_vm_stale(vm);
+  status["stale"] = context.usage_cache.is_vm_stale(vm) ||
+                    find_switched_move(context.control_plane.get_state(), vm) != nullptr;
   status["attachment_id"] = vm.attachment_id();
   status["allows_migration"] = vm.allows_migration();
   json::array& moves = status["moves"].emplace_array();

@@ -117,7 +117,11 @@ def test_flows_end_with_resets_if_the_source_is_lost_before_its_seal(create_regi
         for guest in announced, unannounced:
             guest.switch_host("host-1")
             guest.migrate("host-1")
+        # It finds no VM left, like a request that the CLI has repeated.
+        repetition = cluster.run_cli("host", "migrate", "host-0", "--to", "host-1", "--wait", check=False)
 
+        for guest in announced, unannounced:
+            assert repetition.returncode != 0 and f"vm {guest.name} from host-0 to host-1" in repetition.stderr
         assert_reset(idle_reader)
         writer.sendall(b"x")
         assert_reset(writer)

@@ -54,6 +54,9 @@ def test_flows_and_blocks_follow_the_guest_and_reach_no_other(region, is_announc
     if is_announced:
         flows.assert_kept()
         guest.wait_for_switch()
+        assert cluster.get_json("get", "vms", guest.name)["status"]["stale"]
+        for command in ["flows", guest.name], ["diagnose", "vm", guest.name]:
+            assert "runs on host host-1" in cluster.run_cli(*command, "-o", "json", check=False).stdout
     guest.migrate("host-1", "--wait")
 
     assert guest.list_moves() == []

@@ -1,4 +1,4 @@
-#include "api/move_failures.h"
+#include "api/move_status.h"
 
 #include <boost/json/object.hpp>
 
@@ -30,8 +30,22 @@ json::array encode_failed_moves(const ClusterState& state, const proto::Vm& vm) 
   return failures;
 }
 
+const proto::Move* find_switched_move(const ClusterState& state, const proto::Vm& vm) {
+  const proto::Move* move = state.get_moves().find_announced_move(vm);
+  return move != nullptr && move->is_switched() ? move : nullptr;
+}
+
+std::string describe_switched_move(const proto::Move& move) {
+  return fmt::format(
+      "vm {} runs on host {} since its announced switch, but its flows and counters are the last "
+      "ones of host {}",
+      move.source().name(), move.destination().host(), move.source().host());
+}
+
 MoveFailureFinder::MoveFailureFinder(const ResourceSet& resources,
-                                     const proto::ApplyRequest& request) {
+                                     const proto::ApplyRequest& request,
+                                     const std::optional<HostMigration>& host_migration)
+    : repeated_migration_(request.vm_migrations().empty() ? host_migration : std::nullopt) {
   for (const proto::Vm& vm : request.vms()) {
     if (const proto::Vm* current = resources.get_vms().find_by_name(vm.name());
         current != nullptr && current->host() != vm.host()) {
@@ -49,6 +63,16 @@ MoveFailureFinder::MoveFailureFinder(const ResourceSet& resources,
 
 json::array MoveFailureFinder::list_failures(const ClusterState& state) const {
   json::array failures;
+  if (repeated_migration_) {
+    for (const auto& [move_id, move] : state.get_moves().get_failed_moves().get_moves()) {
+      const auto& [source, destination] = *repeated_migration_;
+      if (!move.failure().empty() && move.source().host() == source &&
+          move.destination().host() == destination) {
+        failures.push_back(
+            encode_failure(move.source().name(), source, destination, move.failure()));
+      }
+    }
+  }
   for (const auto& [name, requested] : moves_) {
     const proto::Vm* vm = state.get_resources().get_vms().find_by_name(name);
     if (vm == nullptr) {
