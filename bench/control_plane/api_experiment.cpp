@@ -150,6 +150,11 @@ Status ApiExperiment::time_action(std::string_view label,
 }
 
 Status ApiExperiment::measure_policy_changes(api::ApiClient& client) const {
+  BLOCKNAT_RETURN_IF_ERROR(time_action("region rule --dry-run", [&] {
+    return client
+        .post("/v1/apply?dry_run=true", R"({"settings": {"denied_destinations": [{"ports": 25}]}})")
+        .map([](const auto&) {});
+  }));
   // Each request differs from the previous one, and waits for the hosts that it concerns.
   int value = 1000;
   const auto time_request = [&](std::string_view label, const std::string& manifest_format) {

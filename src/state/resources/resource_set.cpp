@@ -1,7 +1,9 @@
 #include "state/resources/resource_set.h"
 
 #include <algorithm>
+#include <functional>
 
+#include "base/hash.h"
 #include "protocol/wire_fields.h"
 #include "state/resources/defaults.h"
 
@@ -24,12 +26,17 @@ void erase_uid(auto& index, const auto& owner, auto uid) {
   }
 }
 
+std::uint32_t get_guest_bucket(std::string_view guest_id) {
+  constexpr std::uint32_t kBucketCount = 2048;
+  return hash_bytes(guest_id) % kBucketCount;
+}
+
 void build_vm_index(const ResourceTable<proto::Vm>& vms, auto get_owner_uid, auto& index,
-                    bool is_for_suspended_vms = false) {
+                    auto is_indexed) {
   boost::unordered_flat_map<std::uint32_t, VmUidSet::sequence_type> owner_vm_uids;
   for (const proto::Vm& vm : vms) {
-    if (!is_for_suspended_vms || vm.suspended()) {
-      owner_vm_uids[(vm.*get_owner_uid)()].push_back(vm.uid());
+    if (std::invoke(is_indexed, vm)) {
+      owner_vm_uids[std::invoke(get_owner_uid, vm)].push_back(vm.uid());
     }
   }
   for (auto& [owner_uid, vm_uids] : owner_vm_uids) {
@@ -85,14 +92,19 @@ Status ResourceSet::import_vms(std::span<const std::string_view> encoded_vms, Ta
   };
   BLOCKNAT_RETURN_IF_ERROR(runner.run_fallible_parts(kParallelPartCount, parse_part));
   vms_ = ResourceTable<proto::Vm>(std::move(vms), runner);
-  runner.run_in_parallel(3, [&](std::size_t part_index) {
+  runner.run_in_parallel(4, [&](std::size_t part_index) {
+    const auto accept_vm = [](const proto::Vm& /*vm*/) { return true; };
     if (part_index == 0) {
-      build_vm_index(vms_, &proto::Vm::host_uid, vm_uids_by_host_);
+      build_vm_index(vms_, &proto::Vm::host_uid, vm_uids_by_host_, accept_vm);
     } else if (part_index == 1) {
-      build_vm_index(vms_, &proto::Vm::gateway_uid, vm_uids_by_gateway_);
-    } else {
+      build_vm_index(vms_, &proto::Vm::gateway_uid, vm_uids_by_gateway_, accept_vm);
+    } else if (part_index == 2) {
       build_vm_index(vms_, &proto::Vm::gateway_uid, suspended_vm_uids_by_gateway_,
-                     /*is_for_suspended_vms=*/true);
+                     &proto::Vm::suspended);
+    } else {
+      build_vm_index(
+          vms_, [](const proto::Vm& vm) { return get_guest_bucket(vm.guest_id()); },
+          vm_uids_by_guest_bucket_, [](const proto::Vm& vm) { return !vm.guest_id().empty(); });
     }
   });
   return {};
@@ -122,6 +134,13 @@ std::vector<const proto::Vm*> ResourceSet::list_vms(const VmUidSet& vm_uids) con
     __builtin_prefetch(bytes + sizeof(proto::Vm) / 2);
     __builtin_prefetch(bytes + sizeof(proto::Vm) - 1);
   }
+  return vms;
+}
+
+std::vector<const proto::Vm*> ResourceSet::list_guest_vms(const std::string& guest_id) const {
+  std::vector<const proto::Vm*> vms =
+      list_vms(find_vm_uids(vm_uids_by_guest_bucket_, get_guest_bucket(guest_id)));
+  std::erase_if(vms, [&](const proto::Vm* vm) { return vm->guest_id() != guest_id; });
   return vms;
 }
 
@@ -252,6 +271,9 @@ void ResourceSet::put_vm(const proto::Vm& vm) {
   vms_.put(vm);
   vm_uids_by_host_[vm.host_uid()].get_mutable().insert(vm.uid());
   vm_uids_by_gateway_[vm.gateway_uid()].get_mutable().insert(vm.uid());
+  if (!vm.guest_id().empty()) {
+    vm_uids_by_guest_bucket_[get_guest_bucket(vm.guest_id())].get_mutable().insert(vm.uid());
+  }
   if (vm.suspended()) {
     suspended_vm_uids_by_gateway_[vm.gateway_uid()].get_mutable().insert(vm.uid());
   }
@@ -275,6 +297,9 @@ void ResourceSet::unindex_vm(std::string_view name) {
   if (const proto::Vm* vm = vms_.find_by_name(name)) {
     erase_uid(vm_uids_by_host_, vm->host_uid(), vm->uid());
     erase_uid(vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
+    if (!vm->guest_id().empty()) {
+      erase_uid(vm_uids_by_guest_bucket_, get_guest_bucket(vm->guest_id()), vm->uid());
+    }
     if (vm->suspended()) {
       erase_uid(suspended_vm_uids_by_gateway_, vm->gateway_uid(), vm->uid());
     }

@@ -47,6 +47,7 @@ class ResourceSet {
   const VmUidSet& get_suspended_vm_uids(std::uint32_t gateway_uid) const;
   /// Returns the VMs with `vm_uids`, and starts loading all of them into the CPU cache.
   std::vector<const proto::Vm*> list_vms(const VmUidSet& vm_uids) const;
+  std::vector<const proto::Vm*> list_guest_vms(const std::string& guest_id) const;
   std::vector<const proto::Gateway*> list_tenant_gateways(const std::string& tenant) const;
   /// Returns the gateway that declares the public `address`, or nullptr.
   const proto::Gateway* find_address_gateway(std::uint32_t address) const;
@@ -94,6 +95,8 @@ class ResourceSet {
   VmIndex vm_uids_by_host_;
   VmIndex vm_uids_by_gateway_;
   VmIndex suspended_vm_uids_by_gateway_;
+  /// By a hash of `guest_id` with few values, so that a copy of the set stays cheap.
+  VmIndex vm_uids_by_guest_bucket_;
   boost::unordered_flat_map<std::uint32_t, std::uint32_t> gateway_uid_by_address_;
   boost::unordered_flat_map<std::string, CopyOnWrite<boost::container::flat_set<std::uint32_t>>>
       gateway_uids_by_tenant_;

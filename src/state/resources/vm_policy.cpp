@@ -121,12 +121,10 @@ std::vector<const proto::Gateway*> PolicyTargets::list_gateways(
 
 std::vector<const proto::Vm*> PolicyTargets::list_vms(const ResourceSet& resources) const {
   std::vector<const proto::Vm*> vms;
-  if (limit_names_.empty()) {
-    return vms;
-  }
-  for (const proto::Vm& vm : resources.get_vms()) {
-    if (limit_names_.contains(vm.name()) || limit_names_.contains(vm.guest_id())) {
-      vms.push_back(&vm);
+  for (const std::string& name : limit_names_) {
+    std::ranges::copy(resources.list_guest_vms(name), std::back_inserter(vms));
+    if (const proto::Vm* vm = resources.get_vms().find_by_name(name)) {
+      vms.push_back(vm);
     }
   }
   return vms;

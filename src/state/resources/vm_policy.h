@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 #include "state/resources/resource_set.h"
@@ -37,12 +36,12 @@ class PolicyTargets {
   void add_resource(proto::ResourceKind kind, const std::string& name);
 
   std::vector<const proto::Gateway*> list_gateways(const ResourceSet& resources) const;
-  /// Scans every VM, if a limit was added.
+  /// A VM may appear twice.
   std::vector<const proto::Vm*> list_vms(const ResourceSet& resources) const;
 
  private:
   std::set<std::string> tenant_names_;
-  boost::unordered_flat_set<std::string> limit_names_;
+  std::set<std::string> limit_names_;
 };
 
 /// Returns whether an agent of release 0.2.0 could attach `vm` to another guest, or would ignore

@@ -81,6 +81,25 @@ vm_limits: [{name: vm-0, max_ports: 300, max_bandwidth: 5Mbit}, {name: guest-0, 
   EXPECT_EQ(resolve_limits(resources, get_vm("vm-1")).ByteSizeLong(), 0);
 }
 
+TEST_F(OperatorPolicyTest, GuestIndexFollowsChangesAndAnImport) {
+  for (const char* guest_id : {"old", "new"}) {
+    ASSERT_EQ(
+        apply_manifest(fmt::format(
+            "vms: [{{name: vm-0, gateway: shop, host: host-0, address: 10.0.0.5, guest_id: {}}}]",
+            guest_id)),
+        "");
+  }
+  const std::string encoded_vm = get_vm("vm-0").SerializeAsString();
+  ResourceSet imported;
+  ASSERT_TRUE(imported.import_vms(std::vector<std::string_view>{encoded_vm},
+                                  TaskRunner::get_inline_runner()));
+
+  for (const ResourceSet* set : {&resources, &imported}) {
+    EXPECT_EQ(set->list_guest_vms("old").size(), 0);
+    EXPECT_EQ(set->list_guest_vms("new").size(), 1);
+  }
+}
+
 TEST_F(OperatorPolicyTest, QuotasRejectOnlyGrowth) {
   ASSERT_EQ(
       apply_manifest("tenants: [{name: acme, max_gateways: 1, max_addresses: 1, max_vms: 1}]"), "");
