@@ -376,6 +376,56 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/address_pools:
+    get:
+      operationId: listAddressPools
+      summary: List address pools in name order
+      parameters:
+        - $ref: '#/components/parameters/prefix'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/page_token'
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/AddressPoolList'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/address_pools/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getAddressPool
+      summary: Read an address pool
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/AddressPool'}}}
+        default: {$ref: '#/components/responses/Error'}
+    put:
+      operationId: putAddressPool
+      summary: Create or replace an address pool
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/AddressPool'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deleteAddressPool
+      summary: Delete an address pool if it exists
+      parameters:
+        - $ref: '#/components/parameters/uid'
+        - $ref: '#/components/parameters/generation'
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/borders/{name}/drain:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     post:
@@ -1162,14 +1212,16 @@ components:
     Gateway:
       type: object
       additionalProperties: false
-      required: [addresses]
+      anyOf: [{required: [addresses]}, {required: [address_pool]}]
       properties:
         kind: {const: gateway}
         name: {$ref: '#/components/schemas/Name', description: 'Optional only in a PUT.'}
         uid: {type: integer}
         generation: {type: integer}
         tenant: {$ref: '#/components/schemas/Name'}
-        addresses: {type: array, items: {type: string}, description: 'A request may also list prefixes.'}
+        addresses: {type: array, items: {type: string}, description: 'A request may also list prefixes. With address_pool, it only adds addresses.'}
+        address_pool: {$ref: '#/components/schemas/Name'}
+        address_count: {type: [integer, string], default: 1, examples: [2, 2-8]}
         block_size: {enum: [16, 32, 64, 128, 256, 512, 1024], default: 64}
         min_ports_per_vm: {type: integer, default: 64}
         max_ports_per_vm: {type: integer, default: 0}
@@ -1258,12 +1310,29 @@ components:
         max_connection_rate: {type: integer, default: 0}
         max_bandwidth: {type: string, description: 'Per second, in kbit, Mbit or Gbit.'}
         status: {type: object, readOnly: true}
+    AddressPool:
+      type: object
+      additionalProperties: false
+      required: [prefixes]
+      properties:
+        kind: {const: address_pool}
+        name: {$ref: '#/components/schemas/Name', description: 'Optional only in a PUT.'}
+        uid: {type: integer}
+        generation: {type: integer}
+        prefixes: {type: array, items: {type: string}, examples: [[203.0.113.0/24]]}
+        status:
+          type: object
+          readOnly: true
+          required: [addresses, free_addresses]
+          properties:
+            addresses: {type: integer}
+            free_addresses: {type: integer}
     Deletion:
       type: object
       additionalProperties: false
       required: [kind, name]
       properties:
-        kind: {enum: [border, host, gateway, vm, tenant, vm_limit]}
+        kind: {enum: [border, host, gateway, vm, tenant, vm_limit, address_pool]}
         name: {type: string}
         uid: {type: integer}
         generation: {type: integer}
@@ -1278,6 +1347,7 @@ components:
         vms: {type: array, items: {$ref: '#/components/schemas/Vm'}}
         tenants: {type: array, items: {$ref: '#/components/schemas/Tenant'}}
         vm_limits: {type: array, items: {$ref: '#/components/schemas/VmLimit'}}
+        address_pools: {type: array, items: {$ref: '#/components/schemas/AddressPool'}}
         delete: {type: array, items: {$ref: '#/components/schemas/Deletion'}}
     Reload:
       type: object
@@ -1502,6 +1572,12 @@ components:
       required: [vm_limits]
       properties:
         vm_limits: {type: array, items: {$ref: '#/components/schemas/VmLimit'}}
+        next_page_token: {type: string}
+    AddressPoolList:
+      type: object
+      required: [address_pools]
+      properties:
+        address_pools: {type: array, items: {$ref: '#/components/schemas/AddressPool'}}
         next_page_token: {type: string}
     LeaseList:
       type: object

@@ -8,8 +8,9 @@
 namespace blocknat::cli {
 
 /// The path segments under /v1 that `get` can read.
-inline constexpr std::array<std::string_view, 8> kCollections{
-    "gateways", "vms", "hosts", "borders", "leases", "settings", "tenants", "vm_limits"};
+inline constexpr std::array<std::string_view, 9> kCollections{
+    "gateways", "vms",     "hosts",     "borders",      "leases",
+    "settings", "tenants", "vm_limits", "address_pools"};
 
 /// Returns the collection for a singular or plural `kind` in any letter case.
 Result<std::string> parse_collection(const std::string& kind);

@@ -51,25 +51,35 @@ Result<std::string> read_reply(const FileDescriptor& socket) {
   return reply;
 }
 
-Result<proto::RoutingStatus> query_bird(const std::filesystem::path& path) {
+Result<proto::RoutingStatus> query_bird(const std::filesystem::path& path,
+                                        const std::optional<std::vector<Ipv4Prefix>>& pool_prefixes,
+                                        BirdRouteFile& route_file) {
   BLOCKNAT_ASSIGN_OR_RETURN(socket, connect_to_bird(path));
   if (!socket.is_valid()) {
     return proto::RoutingStatus();
   }
   BLOCKNAT_RETURN_IF_ERROR(read_reply(socket));  // The greeting.
-  return query_routing_status([&](const std::string& command) -> Result<std::string> {
+  const auto run_command = [&](const std::string& command) -> Result<std::string> {
     const std::string line = command + "\n";
     if (::send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL) != std::ssize(line)) {
       return make_system_error("cannot send a command to BIRD");
     }
     return read_reply(socket);
-  });
+  };
+  if (pool_prefixes) {
+    route_file.reconcile_routes(*pool_prefixes, run_command);
+  }
+  return query_routing_status(run_command);
 }
 
 }  // namespace
 
-BirdMonitor::BirdMonitor(EventLoop& loop, std::filesystem::path socket_path)
-    : socket_path_(std::move(socket_path)), poll_timer_(loop, [this] { start_poll(); }) {
+BirdMonitor::BirdMonitor(EventLoop& loop, std::filesystem::path socket_path,
+                         std::filesystem::path routes_path, PrefixSource get_pool_prefixes)
+    : socket_path_(std::move(socket_path)),
+      get_pool_prefixes_(std::move(get_pool_prefixes)),
+      route_file_(std::make_shared<BirdRouteFile>(std::move(routes_path))),
+      poll_timer_(loop, [this] { start_poll(); }) {
   if (!socket_path_.empty()) {
     worker_ = std::make_unique<WorkerThread>(loop);
     start_poll();
@@ -77,14 +87,17 @@ BirdMonitor::BirdMonitor(EventLoop& loop, std::filesystem::path socket_path)
 }
 
 void BirdMonitor::start_poll() {
-  worker_->submit_job([path = socket_path_] { return query_bird(path); },
-                      [this](const Result<proto::RoutingStatus>& result) {
-                        status_ = result.value_or(proto::RoutingStatus());
-                        if (!result) {
-                          status_->set_error(result.error().message);
-                        }
-                        poll_timer_.set_timeout(kPollInterval);
-                      });
+  worker_->submit_job(
+      [path = socket_path_, prefixes = get_pool_prefixes_(), route_file = route_file_] {
+        return query_bird(path, prefixes, *route_file);
+      },
+      [this](const Result<proto::RoutingStatus>& result) {
+        status_ = result.value_or(proto::RoutingStatus());
+        if (!result) {
+          status_->set_error(result.error().message);
+        }
+        poll_timer_.set_timeout(kPollInterval);
+      });
 }
 
 }  // namespace blocknat::border

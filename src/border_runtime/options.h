@@ -20,6 +20,7 @@ struct BorderOptions {
   std::string tun_name;
   /// Empty if the border has no BIRD.
   std::string bird_socket;
+  std::string bird_routes = "/run/blocknat-pools.conf";
   fastpath::Mode fast_path_mode = fastpath::Mode::Auto;
   /// See fastpath::select_block_capacity for the default.
   std::optional<std::uint32_t> fast_path_block_capacity;

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 
 #include "base/prefix.h"
+#include "config/number_range.h"
 
 namespace blocknat::config {
 namespace {
@@ -14,22 +14,16 @@ constexpr std::array<std::uint32_t, 4> kProtocolNumbers{0, 6, 17, kIcmp};
 /// In the order of kProtocolNumbers.
 const std::initializer_list<std::string_view> kProtocolNames{"any", "tcp", "udp", "icmp"};
 
-/// Reads "PORT" or "FIRST-LAST".
 void decode_ports(const ConfigNode& node, proto::DestinationRule& rule) {
-  const auto parse_port = [](std::string_view text) {
-    std::uint16_t port = 0;
-    const auto [parsed_end, error] = std::from_chars(text.begin(), text.end(), port);
-    return error == std::errc{} && parsed_end == text.end() ? port : 0;
-  };
   const std::string_view text = node.as_string();
-  const std::size_t dash_index = text.find('-');
-  rule.set_first_port(parse_port(text.substr(0, dash_index)));
-  rule.set_last_port(parse_port(text.substr(dash_index + 1)));
-  if (rule.first_port() == 0 || rule.last_port() < rule.first_port()) {
+  const std::optional<NumberRange> ports = parse_number_range(text, UINT16_MAX);
+  if (!ports) {
     node.throw_error(
         fmt::format("expected a port from 1 to 65535, or a range such as 135-139; found {}",
                     quote_input(text)));
   }
+  rule.set_first_port(ports->first);
+  rule.set_last_port(ports->last);
   if (rule.protocol() == kIcmp) {
     node.throw_error("icmp has no ports");
   }
@@ -68,10 +62,7 @@ boost::json::object encode_destination_rule(const proto::DestinationRule& rule) 
     object["protocol"] = std::data(kProtocolNames)[number - kProtocolNumbers.begin()];
   }
   if (rule.first_port() != 0) {
-    object["ports"] =
-        rule.first_port() == rule.last_port()
-            ? boost::json::value(rule.first_port())
-            : boost::json::value(fmt::format("{}-{}", rule.first_port(), rule.last_port()));
+    object["ports"] = encode_number_range({rule.first_port(), rule.last_port()});
   }
   return object;
 }

@@ -38,6 +38,7 @@ boost::json::object encode_resource(const proto::Gateway& gateway);
 boost::json::object encode_resource(const proto::Vm& vm);
 boost::json::object encode_resource(const proto::Tenant& tenant);
 boost::json::object encode_resource(const proto::VmLimit& limit);
+boost::json::object encode_resource(const proto::AddressPool& pool);
 boost::json::object encode_resource(const proto::ResourceReference& reference);
 
 /// Encodes the declarations and deletions of `request`.

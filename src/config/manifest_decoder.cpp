@@ -5,6 +5,7 @@
 #include "base/default_ports.h"
 #include "base/prefix.h"
 #include "base/time.h"
+#include "config/address_pool_fields.h"
 #include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
@@ -59,8 +60,9 @@ std::uint32_t decode_option(const ConfigNode& node, GatewayOption::Unit unit) {
 proto::ResourceKind decode_kind(const ConfigNode& node) {
   const auto kind = parse_kind(node.as_string());
   if (!kind) {
-    node.throw_error(fmt::format("expected border, host, gateway, vm, tenant or vm_limit, found {}",
-                                 quote_input(node.as_string())));
+    node.throw_error(fmt::format(
+        "expected border, host, gateway, vm, tenant, vm_limit or address_pool, found {}",
+        quote_input(node.as_string())));
   }
   return *kind;
 }
@@ -152,14 +154,18 @@ void add_addresses(const ConfigNode& node, proto::Gateway& gateway) {
 }
 
 proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied_name) {
-  static const Keys kKeys = add_metadata_keys(add_option_keys(
-      {"tenant", "addresses", "denied_destinations", "exempt_destinations", "tenant_rules"}));
+  static const Keys kKeys = add_metadata_keys(
+      add_option_keys({"tenant", "addresses", "denied_destinations", "exempt_destinations",
+                       "tenant_rules", "address_pool", "address_count"}));
   node.check_keys(kKeys);
   proto::Gateway gateway = make_default_gateway();
   decode_metadata(node, implied_name, gateway);
   const ConfigNode* tenant = node.find("tenant");
   gateway.set_tenant(tenant == nullptr ? gateway.name() : tenant->as_string());
-  for (const ConfigNode& address : node.at("addresses").get_items()) {
+  decode_address_request(node, gateway);
+  for (const ConfigNode& address : gateway.address_pool().empty()
+                                       ? node.at("addresses").get_items()
+                                       : get_optional_items(node, "addresses")) {
     add_addresses(address, gateway);
   }
   *gateway.mutable_denied_destinations() = decode_destination_rules(node, "denied_destinations");
@@ -202,7 +208,7 @@ proto::Vm decode_vm(const ConfigNode& node, const std::string& implied_name) {
   return vm;
 }
 
-void decode_policy(const ConfigNode& node, const std::string& implied_name, auto& resource) {
+void decode_declaration(const ConfigNode& node, const std::string& implied_name, auto& resource) {
   static const Keys kKeys = add_metadata_keys(list_keys(resource));
   node.check_keys(kKeys);
   decode_metadata(node, implied_name, resource);
@@ -231,10 +237,13 @@ void add_resource(const ConfigNode& node, proto::ResourceKind kind, const std::s
       *request.add_vms() = decode_vm(node, implied_name);
       break;
     case proto::RESOURCE_KIND_TENANT:
-      decode_policy(node, implied_name, *request.add_tenants());
+      decode_declaration(node, implied_name, *request.add_tenants());
       break;
     case proto::RESOURCE_KIND_VM_LIMIT:
-      decode_policy(node, implied_name, *request.add_vm_limits());
+      decode_declaration(node, implied_name, *request.add_vm_limits());
+      break;
+    case proto::RESOURCE_KIND_ADDRESS_POOL:
+      decode_declaration(node, implied_name, *request.add_address_pools());
       break;
     default:
       *request.mutable_settings() = decode_settings(node);
@@ -307,8 +316,8 @@ proto::ApplyRequest decode_manifest(const ConfigNode& root) {
   if (const ConfigNode* kind = root.find("kind")) {
     return decode_resource(root, decode_kind(*kind), "");
   }
-  root.check_keys(
-      {"settings", "borders", "hosts", "gateways", "vms", "tenants", "vm_limits", "delete"});
+  root.check_keys({"settings", "borders", "hosts", "gateways", "vms", "tenants", "vm_limits",
+                   "address_pools", "delete"});
   proto::ApplyRequest request;
   if (const ConfigNode* settings = root.find("settings")) {
     *request.mutable_settings() = decode_settings(*settings);

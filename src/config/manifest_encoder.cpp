@@ -4,6 +4,7 @@
 #include "base/bandwidth.h"
 #include "base/long_hold_set.h"
 #include "base/time.h"
+#include "config/address_pool_fields.h"
 #include "config/destination_rules.h"
 #include "config/gateway_options.h"
 #include "config/manifest.h"
@@ -84,6 +85,7 @@ json::object encode_resource(const proto::Gateway& gateway) {
   for (const std::uint32_t address : gateway.addresses()) {
     addresses.emplace_back(to_string(Ipv4Address(address)));
   }
+  encode_address_request(gateway, object);
   for (const GatewayOption& option : kGatewayOptions) {
     const std::uint32_t value = (gateway.*option.get_value)();
     if (option.unit == GatewayOption::Unit::Count) {
@@ -140,6 +142,12 @@ json::object encode_resource(const proto::VmLimit& limit) {
   return object;
 }
 
+json::object encode_resource(const proto::AddressPool& pool) {
+  json::object object = encode_metadata(proto::RESOURCE_KIND_ADDRESS_POOL, pool);
+  encode_fields(pool, object);
+  return object;
+}
+
 json::object encode_resource(const proto::ResourceReference& reference) {
   return encode_metadata(reference.kind(), reference);
 }
@@ -161,6 +169,7 @@ json::object encode_manifest(const proto::ApplyRequest& request) {
   };
   add_list("tenants", request.tenants());
   add_list("vm_limits", request.vm_limits());
+  add_list("address_pools", request.address_pools());
   manifest["delete"] = encode_list(request.deletions());
   return manifest;
 }

@@ -69,6 +69,7 @@ class PreviousVersionFinder {
     offer_resources(snapshot.resources().vms());
     offer_resources(snapshot.resources().tenants());
     offer_resources(snapshot.resources().vm_limits());
+    offer_resources(snapshot.resources().address_pools());
     for (proto::HistoryRecord record; !pending_.empty() && reader->advance_frame() &&
                                       parse_payload(reader->get_frame(), record);) {
       for (const proto::ResourceChangeSet& change_set : record.resource_changes()) {

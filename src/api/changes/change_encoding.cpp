@@ -79,6 +79,8 @@ json::object encode_version(const proto::ResourceChange& version) {
       return encode_comparable_fields(version.tenant());
     case proto::ResourceChange::kVmLimit:
       return encode_comparable_fields(version.vm_limit());
+    case proto::ResourceChange::kAddressPool:
+      return encode_comparable_fields(version.address_pool());
     default:
       return encode_comparable_fields(version.settings());
   }
@@ -127,6 +129,8 @@ std::optional<proto::ResourceChange> find_version(const ResourceSet& resources,
       return find_named_version(resources.get_tenants(), target.name());
     case proto::RESOURCE_KIND_VM_LIMIT:
       return find_named_version(resources.get_vm_limits(), target.name());
+    case proto::RESOURCE_KIND_ADDRESS_POOL:
+      return find_named_version(resources.get_address_pools(), target.name());
     default:
       proto::ResourceChange version;
       *version.mutable_settings() = resources.get_settings();

@@ -53,7 +53,7 @@ std::size_t count_declarations(const proto::ApplyRequest& request) {
          request.gateways_size() + request.vms_size() + request.border_drains_size() +
          request.address_drains_size() + request.vm_suspensions_size() +
          request.vm_migrations_size() + request.tenants_size() + request.tenant_suspensions_size() +
-         request.vm_limits_size();
+         request.vm_limits_size() + request.address_pools_size();
 }
 
 /// Such a request cuts no flow, so it needs no preview.

@@ -151,6 +151,9 @@ json::array list_gateway_warnings(controller::ControlPlane& control_plane,
                                   const proto::ResourceChangeSet& change_set) {
   const ClusterState& state = control_plane.get_state();
   const AnnouncedPrefixes prefixes(summarize_borders(control_plane));
+  // The borders announce a pool's new prefix only after the commit.
+  const bool changes_pool =
+      std::ranges::any_of(change_set.changes(), &proto::ResourceChange::has_address_pool);
   json::array warnings;
   for (const auto& [gateway_uid, gateway] : project_gateways(control_plane, change_set)) {
     if (gateway.declaration != nullptr) {
@@ -158,7 +161,7 @@ json::array list_gateway_warnings(controller::ControlPlane& control_plane,
       append_timeout_warnings(*gateway.declaration, warnings);
       append_address_warnings(state.get_leases(), *gateway.declaration, warnings);
       if (const auto addresses = prefixes.list_missing_addresses(*gateway.declaration);
-          !addresses.empty()) {
+          !addresses.empty() && !changes_pool) {
         warnings.emplace_back(fmt::format(
             "gateway {}: no border announces {}, so connections from there get no reply",
             gateway.declaration->name(), summarize_items(addresses, ", ")));

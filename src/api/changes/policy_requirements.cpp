@@ -29,6 +29,18 @@ tl::expected<void, proto::ApplyError> check_policy_requirements(const proto::App
     return reject_request(proto::ApplyError::FORBIDDEN,
                           "only the role admin may declare or delete tenants");
   }
+  if (role != Role::Admin && (!request.address_pools().empty() ||
+                              deletes_kind(request, proto::RESOURCE_KIND_ADDRESS_POOL))) {
+    return reject_request(proto::ApplyError::FORBIDDEN,
+                          "only the role admin may declare or delete address pools");
+  }
+  if (!has_feature(enabled_features, Feature::AddressPools) &&
+      (!request.address_pools().empty() ||
+       std::ranges::any_of(request.gateways(), &proto::Gateway::max_address_count))) {
+    return reject_request(proto::ApplyError::CONFLICT,
+                          "address pools need the feature address_pools: upgrade the nodes that "
+                          "`blocknat status` names");
+  }
   if (!has_feature(enabled_features, Feature::OperatorPolicy) && needs_operator_policy(request)) {
     return reject_request(
         proto::ApplyError::CONFLICT,

@@ -89,6 +89,9 @@ void restore_version(const proto::ResourceChange& previous, const proto::Resourc
     case proto::ResourceChange::kVmLimit:
       add_declaration(*request.mutable_vm_limits(), previous.vm_limit(), precondition);
       break;
+    case proto::ResourceChange::kAddressPool:
+      add_declaration(*request.mutable_address_pools(), previous.address_pool(), precondition);
+      break;
     default:
       *request.mutable_settings() = previous.settings();
       request.mutable_settings()->set_generation(precondition.generation());

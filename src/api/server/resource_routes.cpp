@@ -71,6 +71,7 @@ void add_resource_routes(Router& router, ApiContext& context) {
   add_read_routes<proto::Vm>(router, context, {"tenant", "gateway", "host"});
   add_read_routes<proto::Tenant>(router, context, {});
   add_read_routes<proto::VmLimit>(router, context, {});
+  add_read_routes<proto::AddressPool>(router, context, {});
 }
 
 }  // namespace blocknat::api

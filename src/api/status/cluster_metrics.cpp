@@ -6,6 +6,7 @@
 #include "api/status/routing_summary.h"
 #include "api/status/service_alerts.h"
 #include "io/clock.h"
+#include "state/resources/address_pools.h"
 
 namespace blocknat::api {
 namespace {
@@ -128,6 +129,11 @@ void collect_cluster_metrics(ApiContext& context, MetricsWriter& writer) {
   for (const BlockState state : kBlockStates) {
     writer.add_gauge("blocknat_cluster_blocks", "Blocks of all gateways by state.", blocks[state],
                      {{"state", std::string(to_string(state))}});
+  }
+  for (const proto::AddressPool& pool : context.get_resources().get_address_pools()) {
+    writer.add_gauge("blocknat_address_pool_free_addresses", "Addresses that no gateway has.",
+                     count_pool_usage(context.get_resources(), pool).free_count,
+                     {{"address_pool", pool.name()}});
   }
 }
 

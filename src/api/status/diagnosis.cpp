@@ -83,6 +83,12 @@ std::string describe_pool_remedy(const DiagnosisInput& input) {
         "status` for FenceBlocked.",
         input.pool.revoked_blocks);
   }
+  if (!input.gateway.address_pool().empty()) {
+    return fmt::format(
+        "Raise address_count on gateway {0}, and check `blocknat get address_pools` and its "
+        "tenant's max_addresses. Or find the heavy VMs with `blocknat top --gateway {0}`.",
+        input.gateway.name());
+  }
   return fmt::format(
       "Add an address to gateway {0}, or find the heavy VMs with `blocknat top --gateway {0}` and "
       "set max_ports_per_vm.",
@@ -267,9 +273,9 @@ void check_routing(const DiagnosisInput& input, Findings& findings) {
         {true, "address_not_announced",
          fmt::format("No border announces {}, so connections from there get no reply.",
                      summarize_items(input.unannounced_addresses, ", ")),
-         fmt::format(
-             "Add the prefix to bird.conf on every border, or remove the address from gateway {}.",
-             input.gateway.name())});
+         fmt::format("Add the prefix to an address pool, or to bird.conf on every border, or "
+                     "remove the address from gateway {}.",
+                     input.gateway.name())});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "config/destination_rules.h"
 #include "config/policy_fields.h"
+#include "state/resources/address_pools.h"
 #include "state/resources/tenant_usage.h"
 #include "state/resources/vm_policy.h"
 
@@ -19,6 +20,11 @@ json::object encode_status(ApiContext& context, const proto::Tenant& tenant) {
 
 json::object encode_status(ApiContext& /*context*/, const proto::VmLimit& /*limit*/) {
   return {};
+}
+
+json::object encode_status(ApiContext& context, const proto::AddressPool& pool) {
+  const AddressPoolUsage usage = count_pool_usage(context.get_resources(), pool);
+  return {{"addresses", usage.address_count}, {"free_addresses", usage.free_count}};
 }
 
 void add_policy_status(const ResourceSet& resources, const proto::Gateway& gateway,

@@ -2,12 +2,13 @@
 
 #include "api/api_context.h"
 
-/// JSON forms of the operator policy in force.
+/// JSON forms of the operator policy in force, and of the address pools.
 namespace blocknat::api {
 
 /// Each overload returns the `status` member of one resource.
 boost::json::object encode_status(ApiContext& context, const proto::Tenant& tenant);
 boost::json::object encode_status(ApiContext& context, const proto::VmLimit& limit);
+boost::json::object encode_status(ApiContext& context, const proto::AddressPool& pool);
 
 /// Each overload adds what other resources impose to a `status` member. It is how a tenant, which
 /// cannot read those, learns of them.

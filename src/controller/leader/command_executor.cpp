@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/allocation/address_scaler.h"
 #include "controller/fencing/border_membership.h"
 #include "controller/interface/controller_options.h"
 #include "controller/nodes/peer_directory.h"
@@ -49,7 +50,9 @@ void execute_apply(const proto::ApplyRequest& request, const MoveConditions& mov
   if (builder.get_state().has_request_id(request.request_id())) {
     return;
   }
-  auto change_set = plan_apply(builder.get_state().get_resources(), request, move_conditions);
+  auto change_set =
+      plan_apply(builder.get_state().get_resources(), request, move_conditions,
+                 std::bind_front(rate_free_address, std::cref(builder.get_state().get_leases())));
   if (!change_set) {
     *result.mutable_error() = std::move(change_set.error());
     return;

@@ -30,6 +30,7 @@ void Leader::add_host_request(proto::HostRequest request, MonotonicTime current_
     priority = RequestPriority::OccasionalUrgent;
   }
   for (const proto::BlockDemand& demand : request.report().demands()) {
+    address_scaler_.record_demand(GatewayId(demand.gateway_id()));
     priority = std::max(priority, pacer_.record_demand(GatewayId(demand.gateway_id()),
                                                        demand.urgent(), current_time));
   }
@@ -110,14 +111,14 @@ bool Leader::plan_entry(WallTime wall_time, MonotonicTime current_time) {
     revoker_->plan_revocations(current_time);
     moves_.end_abandoned_moves(current_time);
     builder_.stage_records(addresses_.plan_inactive_addresses(wall_time, current_time));
+    address_scaler_.scale_next_gateways(wall_time, current_time);
   }
   plan_history_loss();
   const bool has_command_results = commands_.plan_commands(
       builder_, *revoker_, moves_.get_conditions(current_time), wall_time, current_time);
   // The addresses that wait for a RevokeAll are checked again at each maintenance.
   if (builder_.has_gateway_change() || (is_maintenance_due && addresses_.has_waiting_addresses())) {
-    builder_.clear_gateway_change();
-    builder_.stage_records(addresses_.plan_new_assignments(current_time));
+    plan_new_assignments(current_time);
   }
   if (has_command_results || writer_.has_staged_records() || has_backlog_ ||
       current_time >= get_next_deadline()) {
@@ -152,6 +153,14 @@ void Leader::plan_host_requests(WallTime wall_time, MonotonicTime current_time) 
   }
   queued_priority_ = RequestPriority::AheadOfNeed;
   has_backlog_ = !host_requests_.is_empty();
+  if (address_scaler_.scale_busy_gateways(has_backlog_, wall_time, current_time)) {
+    plan_new_assignments(current_time);
+  }
+}
+
+void Leader::plan_new_assignments(MonotonicTime current_time) {
+  builder_.clear_gateway_change();
+  builder_.stage_records(addresses_.plan_new_assignments(current_time));
 }
 
 void Leader::plan_history_loss() {

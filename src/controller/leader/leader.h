@@ -4,6 +4,7 @@
 
 #include "base/wall_time.h"
 #include "controller/allocation/address_reconciler.h"
+#include "controller/allocation/address_scaler.h"
 #include "controller/fencing/override_planner.h"
 #include "controller/fencing/revoker.h"
 #include "controller/interface/controller_options.h"
@@ -62,6 +63,7 @@ class Leader {
   /// Returns whether an entry must be appended.
   bool plan_entry(WallTime wall_time, MonotonicTime current_time);
   void plan_history_loss();
+  void plan_new_assignments(MonotonicTime current_time);
   /// Stages the records for as many requests as fit one entry, in arrival order.
   void plan_host_requests(WallTime wall_time, MonotonicTime current_time);
 
@@ -71,6 +73,7 @@ class Leader {
   LogWriter writer_;
   EntryBuilder builder_;
   AddressReconciler addresses_;
+  AddressScaler address_scaler_{builder_};
   LongHoldPlanner long_holds_{builder_};
   MovePlanner moves_{dependencies_.view, builder_, dependencies_.output};
   HostRequestQueue host_requests_;

@@ -264,6 +264,11 @@ class TenantRequestChecker {
     if (!owns_resource(gateway)) {
       return reject_request(ApplyError::FORBIDDEN, describe_foreign(address));
     }
+    // Each drained address would be replaced, so a tenant could send from the whole pool in turn.
+    if (!gateway->address_pool().empty()) {
+      return reject_resource(ApplyError::FORBIDDEN, *gateway,
+                             "has an address_pool, so only an operator may drain its addresses");
+    }
     const proto::AddressDrain* current = find_operator_drain(*gateway, drain.address());
     if (current != nullptr &&
         (drain.deadline_unix_ms() == 0 || drain.deadline_unix_ms() > current->deadline_unix_ms())) {
@@ -332,6 +337,11 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources
 
 bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
                  const proto::VmLimit& /*limit*/) {
+  return is_unlimited(scope);
+}
+
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& /*resources*/,
+                 const proto::AddressPool& /*pool*/) {
   return is_unlimited(scope);
 }
 

@@ -23,6 +23,8 @@ bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
                  const proto::Tenant& tenant);
 bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
                  const proto::VmLimit& limit);
+bool is_in_scope(const proto::AccessScope& scope, const ResourceSet& resources,
+                 const proto::AddressPool& pool);
 
 /// Rejects a request that changes more than `request.scope()` allows:
 /// - A host may create, update and delete VMs that are on it both before and after the change. A VM

@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/result.h"
 #include "state/resources/access_scope.h"
+#include "state/resources/address_pool_planner.h"
 #include "state/resources/attachment_planner.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
@@ -28,7 +29,8 @@ namespace {
 constexpr std::uint64_t kMaxBlockCount = 250'000'000;
 
 std::uint64_t count_blocks(const proto::Gateway& gateway) {
-  return std::uint64_t{kLeasedPortsPerAddress / gateway.block_size()} * gateway.addresses_size();
+  return std::uint64_t{kLeasedPortsPerAddress / gateway.block_size()} *
+         std::max<std::uint32_t>(gateway.addresses_size(), gateway.max_address_count());
 }
 
 PlanStatus complete_border(proto::Border& border, const proto::Border* current) {
@@ -42,6 +44,7 @@ PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
   gateway.clear_draining_addresses();
   gateway.clear_operator_limits();
   complete_tenant_rules(gateway, current);
+  BLOCKNAT_RETURN_IF_ERROR(keep_pool_addresses(gateway, current));
   if (current == nullptr) {
     return {};
   }
@@ -62,7 +65,8 @@ PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
   }
   for (const auto& drain : current->draining_addresses()) {
     if (std::binary_search(gateway.addresses().begin(), gateway.addresses().end(),
-                           drain.address())) {
+                           drain.address()) &&
+        !(drain.is_automatic() && gateway.address_pool().empty())) {
       *gateway.add_draining_addresses() = drain;
     }
   }
@@ -77,7 +81,7 @@ class Planner {
         request_(request),
         attachments_(move_conditions, hosts_, last_uids_.vm) {}
 
-  tl::expected<proto::ResourceChangeSet, ApplyError> build_plan() {
+  tl::expected<proto::ResourceChangeSet, ApplyError> build_plan(const AddressRater& rate_address) {
     BLOCKNAT_RETURN_IF_ERROR(check_request_scope(resources_, request_));
     BLOCKNAT_RETURN_IF_ERROR(stage_settings());
     BLOCKNAT_RETURN_IF_ERROR(stage_nodes());
@@ -94,6 +98,7 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(stage_vm_suspensions());
     BLOCKNAT_RETURN_IF_ERROR(stage_border_drains());
     BLOCKNAT_RETURN_IF_ERROR(stage_address_drains());
+    BLOCKNAT_RETURN_IF_ERROR(pools_.stage_changes(request_, last_uids_, rate_address));
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(hosts_, &ResourceSet::get_host_vm_uids));
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(gateways_, &ResourceSet::get_gateway_vm_uids));
     BLOCKNAT_RETURN_IF_ERROR(check_unique_underlays());
@@ -115,6 +120,7 @@ class Planner {
     hosts_.append_deletions(change_set_);
     borders_.append_deletions(change_set_);
     policy_.append_changes(change_set_);
+    pools_.append_changes(change_set_);
     BLOCKNAT_RETURN_IF_ERROR(check_expected_cuts());
     return std::move(change_set_);
   }
@@ -472,6 +478,7 @@ class Planner {
   TableOverlay<proto::Vm> vms_{resources_};
   AttachmentPlanner attachments_;
   PolicyPlanner policy_{resources_, gateways_, vms_};
+  AddressPoolPlanner pools_{resources_, borders_, hosts_, gateways_};
   proto::ResourceChangeSet change_set_;
 };
 
@@ -480,8 +487,8 @@ class Planner {
 
 tl::expected<proto::ResourceChangeSet, proto::ApplyError> plan_apply(
     const ResourceSet& resources, const proto::ApplyRequest& request,
-    const MoveConditions& move_conditions) {
-  return planning::Planner(resources, request, move_conditions).build_plan();
+    const MoveConditions& move_conditions, const AddressRater& rate_address) {
+  return planning::Planner(resources, request, move_conditions).build_plan(rate_address);
 }
 
 }  // namespace blocknat

@@ -18,6 +18,8 @@ std::string_view get_kind_name(proto::ResourceKind kind) {
       return "tenant";
     case proto::RESOURCE_KIND_VM_LIMIT:
       return "vm_limit";
+    case proto::RESOURCE_KIND_ADDRESS_POOL:
+      return "address_pool";
     default:
       return "resource";
   }
@@ -44,6 +46,8 @@ proto::ResourceReference get_change_target(const proto::ResourceChange& change) 
       return make_reference(change.tenant());
     case proto::ResourceChange::kVmLimit:
       return make_reference(change.vm_limit());
+    case proto::ResourceChange::kAddressPool:
+      return make_reference(change.address_pool());
     case proto::ResourceChange::kSettings: {
       auto reference = make_reference(proto::RESOURCE_KIND_SETTINGS, "");
       reference.set_generation(change.settings().generation());

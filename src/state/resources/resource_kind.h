@@ -9,8 +9,9 @@
 namespace blocknat {
 
 inline constexpr std::array kNamedKinds{
-    proto::RESOURCE_KIND_BORDER, proto::RESOURCE_KIND_HOST,   proto::RESOURCE_KIND_GATEWAY,
-    proto::RESOURCE_KIND_VM,     proto::RESOURCE_KIND_TENANT, proto::RESOURCE_KIND_VM_LIMIT};
+    proto::RESOURCE_KIND_BORDER,      proto::RESOURCE_KIND_HOST,   proto::RESOURCE_KIND_GATEWAY,
+    proto::RESOURCE_KIND_VM,          proto::RESOURCE_KIND_TENANT, proto::RESOURCE_KIND_VM_LIMIT,
+    proto::RESOURCE_KIND_ADDRESS_POOL};
 
 /// Per-kind accessors, for code that is generic over the named resource types.
 template <typename Resource>

@@ -104,6 +104,7 @@ Gateway extract_reserved_fields(Gateway gateway) {
   gateway.clear_tenant();
   gateway.clear_block_size();
   gateway.clear_draining_addresses();
+  gateway.clear_grown_addresses();
   gateway.clear_operator_limits();
   return gateway;
 }

@@ -7,6 +7,7 @@
 #include "base/address.h"
 #include "base/long_hold_set.h"
 #include "base/time.h"
+#include "state/resources/address_pools.h"
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
 #include "state/resources/destination_policy.h"
@@ -108,27 +109,41 @@ Status validate_port_limits(const proto::Gateway& gateway) {
   return {};
 }
 
-Status validate_prefixes(const proto::Vm& vm) {
-  constexpr std::string_view kField = "additional_prefixes";
-  constexpr std::uint32_t kMinLength = 8;
-  if (vm.additional_prefixes_size() > kMaxAdditionalPrefixes) {
-    return make_error("{}: {} prefixes exceed the limit of {}", kField,
-                      vm.additional_prefixes_size(), kMaxAdditionalPrefixes);
+/// `prefixes` is sorted.
+Status validate_prefixes(std::string_view field, const std::vector<Ipv4Prefix>& prefixes,
+                         std::size_t max_count, std::uint32_t min_length) {
+  if (prefixes.size() > max_count) {
+    return make_error("{}: {} prefixes exceed the limit of {}", field, prefixes.size(), max_count);
   }
   std::optional<Ipv4Prefix> previous;
-  for (const Ipv4Prefix prefix : list_additional_prefixes(vm)) {
-    if (prefix.length < kMinLength || prefix.length > 32 ||
+  for (const Ipv4Prefix prefix : prefixes) {
+    if (prefix.length < min_length || prefix.length > 32 ||
         prefix.address.get_value() % prefix.count_addresses() != 0) {
-      return make_error("{}: {} is not a network with a length from {} to 32", kField,
-                        to_string(prefix), kMinLength);
+      return make_error("{}: {} is not a network with a length from {} to 32", field,
+                        to_string(prefix), min_length);
     }
-    BLOCKNAT_RETURN_IF_ERROR(validate_routable(kField, prefix.address.get_value()));
+    BLOCKNAT_RETURN_IF_ERROR(validate_routable(field, prefix.address.get_value()));
     if (previous && previous->contains(prefix.address)) {
-      return make_error("{}: {} overlaps {}", kField, to_string(prefix), to_string(*previous));
+      return make_error("{}: {} overlaps {}", field, to_string(prefix), to_string(*previous));
     }
     previous = prefix;
   }
   return {};
+}
+
+Status validate_address_count(const proto::Gateway& gateway) {
+  if (gateway.address_pool().empty()) {
+    return (gateway.min_address_count() | gateway.max_address_count()) == 0
+               ? Status()
+               : make_error("address_count: needs an address_pool");
+  }
+  if (gateway.min_address_count() == 0 ||
+      gateway.max_address_count() < gateway.min_address_count() ||
+      gateway.max_address_count() > kMaxAddressesPerGateway) {
+    return make_error("address_count: {}-{} is not within 1-{}", gateway.min_address_count(),
+                      gateway.max_address_count(), kMaxAddressesPerGateway);
+  }
+  return validate_name("address_pool", gateway.address_pool());
 }
 
 }  // namespace
@@ -161,6 +176,7 @@ Status validate_resource(const proto::Gateway& gateway) {
   BLOCKNAT_RETURN_IF_ERROR(validate_name("name", gateway.name()));
   BLOCKNAT_RETURN_IF_ERROR(validate_name("tenant", gateway.tenant()));
   BLOCKNAT_RETURN_IF_ERROR(validate_addresses(gateway));
+  BLOCKNAT_RETURN_IF_ERROR(validate_address_count(gateway));
   BLOCKNAT_RETURN_IF_ERROR(validate_port_limits(gateway));
   BLOCKNAT_RETURN_IF_ERROR(check_rule_count(gateway, /*region_rule_count=*/0));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("reuse_delay", gateway.reuse_delay_ms(), 0s, 1h));
@@ -198,7 +214,8 @@ Status validate_resource(const proto::Vm& vm) {
                         to_string(Ipv4Address(vm.address())));
     }
   }
-  BLOCKNAT_RETURN_IF_ERROR(validate_prefixes(vm));
+  BLOCKNAT_RETURN_IF_ERROR(validate_prefixes("additional_prefixes", list_additional_prefixes(vm),
+                                             kMaxAdditionalPrefixes, /*min_length=*/8));
   return validate_routable("address", vm.address());
 }
 
@@ -208,6 +225,12 @@ Status validate_resource(const proto::Tenant& tenant) {
 
 Status validate_resource(const proto::VmLimit& limit) {
   return validate_name("name", limit.name(), kMaxGuestIdLength);
+}
+
+Status validate_resource(const proto::AddressPool& pool) {
+  BLOCKNAT_RETURN_IF_ERROR(validate_name("name", pool.name()));
+  return validate_prefixes("prefixes", list_pool_prefixes(pool), kMaxPoolPrefixCount,
+                           /*min_length=*/16);
 }
 
 }  // namespace blocknat

@@ -25,5 +25,6 @@ Status validate_resource(const proto::Gateway& gateway);
 Status validate_resource(const proto::Vm& vm);
 Status validate_resource(const proto::Tenant& tenant);
 Status validate_resource(const proto::VmLimit& limit);
+Status validate_resource(const proto::AddressPool& pool);
 
 }  // namespace blocknat

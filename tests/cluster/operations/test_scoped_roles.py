@@ -7,7 +7,7 @@ from tcp_pairs import TcpServer
 
 GUEST = {"gateway": "shop", "address": "10.0.0.77"}
 SCOPED_READS = {"/v1/vms", "/v1/gateways", "/v1/hosts", "/v1/borders", "/v1/flows", "/v1/top", "/v1/status",
-                "/v1/version", "/v1/identities", "/v1/tenants", "/v1/vm_limits"}
+                "/v1/version", "/v1/identities", "/v1/tenants", "/v1/vm_limits", "/v1/address_pools"}
 
 
 @pytest.fixture
