@@ -1309,7 +1309,7 @@ components:
         max_flows: {type: integer, default: 0}
         max_connection_rate: {type: integer, default: 0}
         max_bandwidth: {type: string, description: 'Per second, in kbit, Mbit or Gbit.'}
-        status: {type: object, readOnly: true}
+        status: {type: object, readOnly: true, required: [vms], properties: {vms: {type: array, items: {type: string}}}}
     AddressPool:
       type: object
       additionalProperties: false

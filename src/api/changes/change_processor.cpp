@@ -7,6 +7,7 @@
 #include "api/changes/gateway_warnings.h"
 #include "api/changes/move_conditions.h"
 #include "api/changes/policy_requirements.h"
+#include "api/changes/policy_warnings.h"
 #include "api/changes/previous_host_tracker.h"
 #include "api/changes/rollout_tracker.h"
 #include "api/changes/zone_warnings.h"
@@ -249,6 +250,9 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
   json::array list_warnings(const proto::ResourceChangeSet& changes) const {
     json::array warnings = list_gateway_warnings(context_.control_plane, changes);
     for (const std::string& warning : list_zone_warnings(context_.control_plane, changes)) {
+      warnings.emplace_back(warning);
+    }
+    for (const std::string& warning : list_policy_warnings(context_.get_resources(), changes)) {
       warnings.emplace_back(warning);
     }
     return warnings;

@@ -18,8 +18,13 @@ json::object encode_status(ApiContext& context, const proto::Tenant& tenant) {
           {"vms", usage.vm_count}};
 }
 
-json::object encode_status(ApiContext& /*context*/, const proto::VmLimit& /*limit*/) {
-  return {};
+json::object encode_status(ApiContext& context, const proto::VmLimit& limit) {
+  json::object status;
+  json::array& names = status["vms"].emplace_array();
+  for (const proto::Vm* vm : list_limited_vms(context.get_resources(), limit.name())) {
+    names.emplace_back(vm->name());
+  }
+  return status;
 }
 
 json::object encode_status(ApiContext& context, const proto::AddressPool& pool) {

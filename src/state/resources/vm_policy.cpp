@@ -56,6 +56,16 @@ std::vector<const proto::VmLimit*> list_vm_limits(const ResourceSet& resources,
   return limits;
 }
 
+std::vector<const proto::Vm*> list_limited_vms(const ResourceSet& resources,
+                                               const std::string& limit_name) {
+  std::vector<const proto::Vm*> vms = resources.list_guest_vms(limit_name);
+  if (const proto::Vm* vm = resources.get_vms().find_by_name(limit_name);
+      vm != nullptr && vm->guest_id() != limit_name) {
+    vms.push_back(vm);
+  }
+  return vms;
+}
+
 proto::Gateway resolve_gateway(const ResourceSet& resources, proto::Gateway gateway) {
   if (const proto::Tenant* tenant = find_tenant(resources, gateway)) {
     for (const TrafficLimitField& field : kTrafficLimitFields) {
@@ -122,10 +132,7 @@ std::vector<const proto::Gateway*> PolicyTargets::list_gateways(
 std::vector<const proto::Vm*> PolicyTargets::list_vms(const ResourceSet& resources) const {
   std::vector<const proto::Vm*> vms;
   for (const std::string& name : limit_names_) {
-    std::ranges::copy(resources.list_guest_vms(name), std::back_inserter(vms));
-    if (const proto::Vm* vm = resources.get_vms().find_by_name(name)) {
-      vms.push_back(vm);
-    }
+    std::ranges::copy(list_limited_vms(resources, name), std::back_inserter(vms));
   }
   return vms;
 }

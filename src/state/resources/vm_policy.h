@@ -15,6 +15,9 @@ bool is_suspended(const ResourceSet& resources, const proto::Vm& vm);
 /// Returns the limits that have the name or the `guest_id` of `vm`.
 std::vector<const proto::VmLimit*> list_vm_limits(const ResourceSet& resources,
                                                   const proto::Vm& vm);
+/// Returns the VMs to which a limit called `limit_name` applies.
+std::vector<const proto::Vm*> list_limited_vms(const ResourceSet& resources,
+                                               const std::string& limit_name);
 
 /// Returns `gateway` with its tenant's ceilings applied.
 proto::Gateway resolve_gateway(const ResourceSet& resources, proto::Gateway gateway);

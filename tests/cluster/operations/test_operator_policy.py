@@ -174,7 +174,9 @@ def redeclare_vm(hypervisor, name):
 
 
 def test_ceiling_bounds_a_tenants_vms_and_only_an_admin_changes_it(cluster):
-    ApiSession(cluster).send_request("PUT", "/v1/tenants/acme?wait=20s", {"max_ports_per_vm": 3, "max_vms": 2})
+    assert ApiSession(cluster).send_request("POST", "/v1/apply?wait=20s", {"tenants": [
+        {"name": "acme", "max_ports_per_vm": 3, "max_vms": 2}, {"name": "acne"}]})["warnings"] == [
+        "tenant acne has no gateway yet"]
 
     server = TcpServer(cluster)
     assert [len(server.open_pairs(name, 5)) for name in ("vm-1", "vm-2")] == [3, 5]
@@ -190,7 +192,10 @@ def test_ceiling_bounds_a_tenants_vms_and_only_an_admin_changes_it(cluster):
 
 def test_vm_limit_outlasts_the_vms_declaration(cluster, guest):
     hypervisor, path = ApiSession(cluster, "hypervisor", "host-0"), f"/v1/vm_limits/{guest.guest_id}"
-    ApiSession(cluster, "orchestrator").send_request("PUT", f"{path}?wait=20s", {"max_flows": 2})
+    orchestrator = ApiSession(cluster, "orchestrator")
+    assert "no VM has this name" in orchestrator.send_request("PUT", f"{path}-typo?dry_run=true", {})["warnings"][0]
+    assert orchestrator.send_request("PUT", f"{path}?wait=20s", {"max_flows": 2})["warnings"] == []
+    assert orchestrator.get(path)["status"] == {"vms": [guest.name]}
     pairs = open_guest_pairs(guest, 5)
     assert len(pairs) == 2 and len(TcpServer(cluster).open_pairs("vm-1", 5)) == 5
 
