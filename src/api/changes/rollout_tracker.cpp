@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "api/status/cluster_summary.h"
+#include "state/resources/destination_policy.h"
 #include "state/resources/vm_policy.h"
 
 namespace blocknat::api {
@@ -29,6 +30,12 @@ bool affects_every_host(const proto::ApplyRequest& request) {
          std::any_of(
              request.deletions().begin(), request.deletions().end(),
              [](const auto& deletion) { return deletion.kind() == proto::RESOURCE_KIND_BORDER; });
+}
+
+/// Rules that `current` has already count too, because the request may repeat one that timed out.
+bool imposes_rules(const proto::Gateway& declared, const proto::Gateway& current) {
+  return !declared.denied_destinations().empty() || count_tenant_rules(declared) != 0 ||
+         !includes_rules(declared.exempt_destinations(), current.exempt_destinations());
 }
 
 PolicyTargets collect_policy_targets(const proto::ApplyRequest& request) {
@@ -72,24 +79,38 @@ RolloutTracker::RolloutTracker(const ResourceSet& resources, const proto::ApplyR
   for (const proto::BorderDrain& drain : request.border_drains()) {
     border_drains_[drain.name()] = drain.drained();
   }
+  add_policy_hosts(resources, request);
   if (affects_every_host(request)) {
+    const bool has_rules = !request.settings().denied_destinations().empty();
     for (const proto::Host& host : resources.get_hosts()) {
-      add_host(host.name(), WaitPolicy::Never);
+      add_host(host.name(), has_rules ? WaitPolicy::UntilFenced : WaitPolicy::Never);
     }
     return;
   }
   for (const proto::Gateway& gateway : request.gateways()) {
-    add_gateway_hosts(resources, resources.get_gateways().find_by_name(gateway.name()));
-  }
-  const PolicyTargets policy_targets = collect_policy_targets(request);
-  for (const proto::Gateway* gateway : policy_targets.list_gateways(resources)) {
-    add_gateway_hosts(resources, gateway);
-  }
-  for (const proto::Vm* vm : policy_targets.list_vms(resources)) {
-    add_vm_host(vm, WaitPolicy::Always);
+    add_gateway_hosts(resources, resources.get_gateways().find_by_name(gateway.name()),
+                      WaitPolicy::Never);
   }
   for (const proto::AddressDrain& drain : request.address_drains()) {
-    add_gateway_hosts(resources, resources.find_address_gateway(drain.address()));
+    add_gateway_hosts(resources, resources.find_address_gateway(drain.address()),
+                      WaitPolicy::Never);
+  }
+}
+
+void RolloutTracker::add_policy_hosts(const ResourceSet& resources,
+                                      const proto::ApplyRequest& request) {
+  for (const proto::Gateway& gateway : request.gateways()) {
+    if (const proto::Gateway* current = resources.get_gateways().find_by_name(gateway.name());
+        current != nullptr && imposes_rules(gateway, *current)) {
+      add_gateway_hosts(resources, current, WaitPolicy::UntilFenced);
+    }
+  }
+  const PolicyTargets targets = collect_policy_targets(request);
+  for (const proto::Gateway* gateway : targets.list_gateways(resources)) {
+    add_gateway_hosts(resources, gateway, WaitPolicy::UntilFenced);
+  }
+  for (const proto::Vm* vm : targets.list_vms(resources)) {
+    add_vm_host(vm, WaitPolicy::UntilFenced);
   }
 }
 
@@ -107,7 +128,11 @@ bool RolloutTracker::is_host_pending(controller::ControlPlane& control_plane,
     return (status.is_opening_interfaces && declared_vm_hosts_.contains(name)) ||
            (!status.has_current_config && status.applied_revision.is_before(revision));
   }
-  return policy == WaitPolicy::Always;
+  return policy == WaitPolicy::Always ||
+         (policy == WaitPolicy::UntilFenced && !status.has_current_config &&
+          std::ranges::any_of(
+              state.get_leases().get_host_blocks(host_id),
+              [](const HostBlock& block) { return block.state != BlockState::Quarantined; }));
 }
 
 void RolloutTracker::add_host(const std::string& name, WaitPolicy policy) {

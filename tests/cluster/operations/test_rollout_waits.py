@@ -65,6 +65,25 @@ def test_repeated_request_waits_for_the_previous_host(cluster, change):
     assert is_applied or not is_synchronized, "synchronized=true, but host-1 has not applied the change"
 
 
+def test_restriction_waits_for_a_disconnected_host_with_leases(create_cluster):
+    cluster = create_cluster().start("--controllers=1", "--borders=1")
+    api, rules = ApiSession(cluster), [{"ports": 25}]
+    shop = {"name": "shop", "tenant": "acme", "addresses": ["203.0.113.1"]}
+    cluster.apply_manifest(settings={"host_timeout": "1h"})
+    assert TcpServer(cluster).open_pairs("vm-1")
+    cluster.run_cli("dev", "kill", "host-1")
+    wait_until(lambda: api.send_request("POST", "/v1/apply?wait=1s", {"gateways": [shop | {"flow_log": True}]},
+                                        None)["synchronized"], description="the end of host-1's session")
+
+    for manifest in ({"settings": {"host_timeout": "1h", "denied_destinations": rules}},
+                     {"gateways": [shop | {"denied_destinations": rules}]},
+                     {"gateways": [shop | {"tenant_rules": {"allowed_destinations": rules}}]},
+                     {"tenants": [{"name": "acme", "max_flows_per_vm": 9}]},
+                     {"vm_limits": [{"name": "vm-1", "max_flows": 9}]}):
+        for _ in range(2):
+            assert "host-1" in api.send_request("POST", "/v1/apply?wait=100ms", manifest, 202)["pending_nodes"]
+
+
 def test_prune_waits_for_the_fence_of_a_deleted_host(cluster):
     assert TcpServer(cluster).open_pairs("vm-1")
     manifest = get_manifest(cluster, {"host-1", "vm-1"})
