@@ -78,23 +78,24 @@ def create_bound_ports(region: Any, port_count: int, ports_per_router: int) -> l
     """Binds them to a chassis and a host that have no process."""
     region.cluster.run_cli("apply", "-f", "-", input=json.dumps({"hosts": [{"name": "idle", "underlay": "10.9.0.1"}]}))
     region.run_program(None, "ovn-sbctl", "chassis-add", "idle", "geneve", "10.9.0.1")
-    routers, names = [], []
+    chassis_id = region.run_program(None, "ovn-sbctl", "get", "Chassis", "idle", "_uuid").stdout.strip()
+    routers = []
     with region.interrupt_processes("dead", "northd"):
         for first_index in range(0, port_count, ports_per_router):
             routers.append(router := ovn_region.Router(region, has_uplink=False))
             router.add_subnet(2, "10.2.0.1/16")
             commands = []
             for index in range(2, 2 + min(ports_per_router, port_count - first_index)):
-                names.append(name := str(uuid.uuid4()))
+                name = uuid.uuid4()
                 addresses = f"'{region.allocate_mac_address()} 10.2.{index // 256}.{index % 256}'"
                 commands.append(f"lsp-add {router.get_switch(2)} {name}\nlsp-set-addresses {name} {addresses}\n"
                                 f"lsp-set-port-security {name} {addresses}")
             for start in range(0, len(commands), PORTS_PER_COMMAND):
                 region.run_nbctl("\n".join(commands[start:start + PORTS_PER_COMMAND]))
     region.wait_for_chassis()
-    for start in range(0, port_count, PORTS_PER_COMMAND):
-        region.run_program(None, "ovn-sbctl", *(word for name in names[start:start + PORTS_PER_COMMAND]
-                                                for word in ("--", "lsp-bind", name, "idle")))
+    region.run_program(None, "ovsdb-client", "transact", region.environment["OVN_SB_DB"], json.dumps([
+        "OVN_Southbound", {"op": "update", "table": "Port_Binding", "where": [["type", "==", ""]],
+                           "row": {"chassis": ["uuid", chassis_id]}}]))
     region.wait_for_chassis()
     return routers
 
