@@ -107,10 +107,10 @@ def measure_reconciliation(port_count: int, ports_per_router: int) -> None:
         print("before they have gateways:")
         compare_first_replies(region)
         with region.interrupt_processes("dead", "central"):
-            for router in routers:  # As set-gateway does, which would read the database for each router.
-                router_id = region.run_nbctl(f"get Logical_Router {router.name} _uuid")
-                region.run_nbctl(f"""create Logical_Switch name=blocknat-{router_id} external_ids='{{\
-                    "blocknat:router"="{router_id}", "blocknat:gateway"=lab}}'""")
+            start_time = time.monotonic()
+            for router in routers:
+                region.run_connector("set-gateway", router.id, "lab")
+            print(f"each set-gateway: {1e3 * (time.monotonic() - start_time) / len(routers):.0f} ms")
         start_time = time.monotonic()
         duration_ms = measure_duration_ms(lambda: region.read_log("central").count("gateway=lab") >= port_count,
                                           start_time)

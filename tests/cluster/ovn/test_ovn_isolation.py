@@ -6,6 +6,7 @@ import pytest
 
 from attachments import receive_token
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 from ovn_flows import captures_reply, create_flow, open_flow, wait_for_ping
 from ovn_region import CONNECTOR, PUBLIC_ADDRESSES, Guest, Router
 
@@ -79,19 +80,64 @@ def test_vm_on_a_replacement_network_gets_no_reply(region):
     open_flow(successor)
 
 
-def test_port_on_another_instance_gets_no_reply(region):
-    def attach_instance():
-        instance_id = uuid.uuid4()
-        region.run_nbctl(f"set Logical_Switch_Port {guest.name} 'external_ids:\"neutron:device_id\"=\"{instance_id}\"'")
-        return f"{guest.name}.{instance_id}"
+def attach_instance(guest):
+    """Returns the new `guest_id`."""
+    instance_id = uuid.uuid4()
+    guest.region.run_nbctl(
+        f"""set Logical_Switch_Port {guest.name} 'external_ids:"neutron:device_id"="{instance_id}"'""")
+    return f"{guest.name}.{instance_id}"
 
+
+@mark_known_bug("N470", "without both processes, another instance that gets a port also gets its replies")
+def test_port_on_another_instance_gets_no_reply_without_the_connector(region):
+    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    flow = open_flow(guest)
+
+    with region.interrupt_processes("paused", *CONNECTORS):
+        guest.unplug_interface("host-0")
+        attach_instance(guest)
+        guest.plug_interface("host-0")
+        guest.select_host("host-0")
+        wait_for_ping(guest, "10.0.0.1")
+        assert_fixed(not any(captures_reply(guest, flow) for _ in range(10)), "the new instance received a reply")
+
+
+@mark_known_bug("N471", "until the central process has seen it, a new address pair can use a neighbor's NAT port")
+def test_new_address_pair_cannot_use_a_neighbors_nat_without_the_connector(region):
+    router = Router(region, "shop")
+    neighbor, guest = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    open_flow(neighbor)
+
+    with region.interrupt_processes("paused", "central"):
+        region.run_nbctl(f"lsp-set-port-security {guest.name} '{guest.mac_address} 10.0.0.6 {neighbor.address}'")
+        guest.namespace.run_script(f"ip address add {neighbor.address}/32 dev eth0")
+        region.wait_for_chassis()
+        spoofed = create_flow(guest)
+        spoofed.client.bind((neighbor.address, 0))
+        assert_fixed(not any(spoofed.passes_request() for _ in range(20)), "the request took the neighbor's NAT port")
+
+
+def test_route_through_a_neighbor_gets_no_reply(region):
+    router = Router(region, "shop")
+    guest, neighbor = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    flow = open_flow(guest)
+    region.run_nbctl(f"lsp-set-port-security {neighbor.name}")
+
+    region.run_nbctl(f"lr-route-add {router.name} {guest.address}/32 {neighbor.address}")
+
+    wait_until(lambda: guest.vm_name not in region.list_vms())
+    region.wait_for_chassis()
+    assert not captures_reply(neighbor, flow)
+
+
+def test_port_on_another_instance_gets_no_reply(region):
     router = Router(region)
     guest = Guest(router, "10.0.0.5")
-    attach_instance()
+    attach_instance(guest)
     region.run_connector("set-gateway", router.id, "shop")
     flow = open_flow(guest)
 
-    guest_id = attach_instance()
+    guest_id = attach_instance(guest)
     guest.plug_interface("host-1")
     guest.select_host("host-1")
     guest.bind_port("host-1")

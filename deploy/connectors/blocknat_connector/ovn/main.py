@@ -10,10 +10,9 @@ import tempfile
 
 from blocknat_connector.api import Api
 from blocknat_connector.commands import CommandError
-from blocknat_connector.ovn import central, chassis, northbound
+from blocknat_connector.ovn import central, chassis, northbound, settings
 from blocknat_connector.ovn.database import Database, configure_tls
 from blocknat_connector.ovn.declarations import Declarations
-from blocknat_connector.ovn.settings import Settings
 
 
 def parse_prefix(text: str) -> str:
@@ -71,18 +70,18 @@ def run_northbound_command(arguments: argparse.Namespace) -> None:
         if not (arguments.private_key and arguments.certificate and arguments.ca_cert):
             raise ValueError("--private-key, --certificate and --ca-cert must be given together")
         configure_tls(arguments.private_key, arguments.certificate, arguments.ca_cert)
-    database = Database(arguments.northbound, "OVN_Northbound", northbound.COLUMNS, leader_only=True)
     if arguments.command == "central":
+        database = Database(arguments.northbound, northbound.DATABASE_NAME, northbound.COLUMNS, leader_only=True)
         southbound = Database(arguments.southbound, "OVN_Southbound", central.SOUTHBOUND_COLUMNS)
         with tempfile.TemporaryDirectory() as directory:
             declarations = Declarations(Api(arguments.context), arguments.vm_prefix, pathlib.Path(directory, "renewal"))
             central.Central(database, southbound, declarations).reconcile_forever()
     elif arguments.command == "set-gateway":
-        Settings(database).set_gateway(arguments.router, arguments.gateway)
+        settings.set_gateway(arguments.northbound, arguments.router, arguments.gateway)
     elif arguments.command == "unset-gateway":
-        Settings(database).unset_gateway(arguments.router)
+        settings.unset_gateway(arguments.northbound, arguments.router)
     else:
-        for router, gateway, port_count, warnings in Settings(database).list_gateways():
+        for router, gateway, port_count, warnings in settings.list_gateways(arguments.northbound):
             print(f"router={router!r} gateway={gateway!r} ports={port_count}",
                   *(f"  warning: {warning}" for warning in warnings), sep="\n")
 

@@ -6,6 +6,7 @@ import uuid
 from blocknat_connector.ovn.database import Row, Tables
 from blocknat_connector.ovn.keys import ROUTER_KEY
 
+DATABASE_NAME = "OVN_Northbound"
 COLUMNS = {
     "Logical_Router": "name ports static_routes policies nat load_balancer load_balancer_group options",
     "Logical_Router_Port": "name mac networks gateway_chassis ha_chassis_group options external_ids",

@@ -92,8 +92,9 @@ class TopologyReader:
         self.router_ports = [port for port in northbound.get_rows("Logical_Router_Port", router["ports"]).values()
                              if not is_owned(port)]
         self.topology = Topology()
-        self.internal_destinations = [network for port in self.router_ports
-                                      for network in parse_networks(port["networks"])]
+        self.route_prefixes: list[ipaddress.IPv4Network] = []
+        self.connected_networks = [network for port in self.router_ports
+                                   for network in parse_networks(port["networks"])]
 
     def read_topology(self) -> Topology:
         """Raises ValueError if the router cannot use blocknat."""
@@ -144,7 +145,7 @@ class TopologyReader:
                 uplinks |= {port["name"]: port for port in self.find_output_ports(route)
                             if is_gateway_port(port) or not self.has_guests(port)}
         self.topology.uplinks = set(uplinks)
-        self.internal_destinations += [prefix for prefix, _ in routes if prefix.prefixlen != 0]
+        self.route_prefixes = [prefix for prefix, _ in routes if prefix.prefixlen != 0]
         destinations = [network for port in uplinks.values() for network in parse_networks(port["networks"])]
         destinations += [prefix for prefix, route in routes if prefix.prefixlen != 0
                          and any(port["name"] in uplinks for port in self.find_output_ports(route))]
@@ -175,6 +176,8 @@ class TopologyReader:
             for network in parse_networks(port["networks"])}
         ranges = [range(int(subnet.network_address), int(subnet.broadcast_address) + 1) for subnet in subnets]
         router_port_names = tuple(sorted(port["name"] for port in router_ports))
+        rerouted_prefixes = [prefix for prefix in self.route_prefixes
+                             if any(prefix != subnet and prefix.subnet_of(subnet) for subnet in subnets)]
         served_numbers: list[int] = []
         unconfined_ports: dict[uuid.UUID, Row] = {}
         for row_id, port in self.northbound.get_rows("Logical_Switch_Port", switch["ports"]).items():
@@ -182,7 +185,7 @@ class TopologyReader:
                          for number, address in parse_addresses(text) if any(number in numbers for numbers in ranges)}
             guest_port = GuestPort(row_id, port["name"], (port["parent_name"] or [port["name"]])[0], tuple(addresses),
                                    router_port_names, port["external_ids"].get(DEVICE_ID_KEY, ""))
-            if port["type"] == "" and addresses and self.is_servable(guest_port):
+            if port["type"] == "" and addresses and self.is_servable(guest_port, rerouted_prefixes):
                 self.topology.guest_ports.append(guest_port)
                 served_numbers += [number for address, number in addresses.items()
                                    if f"ip4.src == {address}/32" not in self.topology.exemptions]
@@ -213,7 +216,7 @@ class TopologyReader:
                 guarded_ports[row_id] = own_networks
         mac_addresses = list_mac_addresses(router_ports)
         if not (guarded_ports and mac_addresses and (
-                destinations := subtract_networks([ALL_ADDRESSES], self.internal_destinations))):
+                destinations := subtract_networks([ALL_ADDRESSES], self.connected_networks + self.route_prefixes))):
             return
         sources = subtract_networks(subnets, (network for network in parse_networks(self.topology.unserved_sources)
                                               if not is_served(network)))
@@ -222,10 +225,13 @@ class TopologyReader:
             if foreign_sources := subtract_networks(sources, own_networks):
                 self.topology.guard_matches[row_id] = f"{is_egress} && ip4.src == {format_set(foreign_sources)}"
 
-    def is_servable(self, port: GuestPort) -> bool:
+    def is_servable(self, port: GuestPort, rerouted_prefixes: list[ipaddress.IPv4Network]) -> bool:
         groups = self.northbound.find_rows("Port_Group", "group_name", port.group_name).values()
         if any(group["external_ids"][ROUTER_KEY] != str(self.router_id) for group in groups):
             cause = "another router with a gateway serves it"
+        elif any(address.subnet_of(prefix) for prefix in rerouted_prefixes
+                 for address in parse_networks(port.addresses)):
+            cause = "a static route leads its replies elsewhere"
         elif len(port.addresses) > MAX_ADDRESS_COUNT:
             cause = f"it has over {MAX_ADDRESS_COUNT} IPv4 addresses"
         else:
