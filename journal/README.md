@@ -42,6 +42,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Forwarding rules](decisions/forwarding-rules.md): the host routes an unbridged VM's packets, so that its IP firewall sees them.
 - [The CNI plugin](decisions/cni-plugin.md): each ADD has a random guest ID, so the kernel's labels are the only state.
 - [Guest identity](decisions/guest-identity.md): an alternative interface name binds a VM to its guest.
+- [OVN](decisions/ovn-connector.md): each VM gets a local port on a transit switch, which OVN itself ties to the VM's port.
 - [Guest IDs](decisions/guest-ids.md): the orchestrator labels each device, and a guest behind a switch must answer ARP.
 
 ### Agent

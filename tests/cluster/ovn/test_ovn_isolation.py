@@ -224,6 +224,19 @@ def test_flows_survive_restarts_and_changes_during_an_outage_are_applied(region)
     assert region.list_vms()[guest.vm_name]["uid"] == uid
 
 
+def test_processes_that_start_before_the_databases_wait_for_them(region):
+    def count_failures():
+        return [region.read_log(name).count("cannot read the database") for name in CONNECTORS]
+
+    with region.interrupt_processes("dead", "nb", "sb"):
+        with region.interrupt_processes("dead", *CONNECTORS):
+            previous_counts = count_failures()
+        wait_until(lambda: all(count > previous for count, previous in zip(count_failures(), previous_counts)))
+    region.wait_for_database("nb")
+
+    open_flow(Guest(Router(region, "shop"), "10.0.0.5", "host-1"))
+
+
 def test_standby_takes_over_and_keeps_the_operators_suspension(region):
     router = Router(region, "shop")
     guest = Guest(router, "10.0.0.5")

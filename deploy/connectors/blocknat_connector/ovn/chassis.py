@@ -13,7 +13,7 @@ import time
 from blocknat_connector.api import DEFAULT_NEXT_HOP
 from blocknat_connector.commands import CommandError, FailureLog, run_command
 from blocknat_connector.devices import GUEST_ID_PREFIX, DeviceNotifications, Devices, get_gateway_mac_address
-from blocknat_connector.ovn.database import Changes, Database, NewRow, Row, wait_for_updates
+from blocknat_connector.ovn.database import Changes, Database, NewRow, Row, retry_until_reachable, wait_for_updates
 from blocknat_connector.ovn.keys import ADDRESS_KEY, GUEST_ID_KEY, IFACE_ID_KEY, ROUTER_KEY, ROUTER_MAC_ADDRESS
 
 SWITCH_COLUMNS = {"Open_vSwitch": "external_ids", "SSL": "private_key certificate ca_cert",
@@ -68,7 +68,7 @@ class ChassisReconciler:
 
     def reconcile_forever(self) -> None:
         self.update_conditions()  # The first snapshot must be complete, or the devices would be deleted.
-        self.southbound.wait_until_current()
+        retry_until_reachable(self.southbound.wait_until_current)
         logging.info("connected to the southbound database at %s", self.southbound.session_name())
         retry_time, remotes = 0.0, get_switch_settings(self.switch).get("ovn-remote")
         with DeviceNotifications() as notifications:

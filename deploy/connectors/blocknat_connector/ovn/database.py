@@ -3,26 +3,32 @@
 import contextlib
 import dataclasses
 import errno
+import logging
 import os
 import time
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Any
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, TypeVar
 
 import ovs.db.idl
 import ovs.jsonrpc
 import ovs.poller
 import ovs.stream
 
-from blocknat_connector.commands import CommandError
+from blocknat_connector.commands import CommandError, FailureLog
 
 CONNECT_TIMEOUT_SECONDS = 10
 # A large update keeps either end from answering for longer than the default of 5 s.
 PROBE_INTERVAL_MS = 60_000
 
+Result = TypeVar("Result")
 # A set or an optional value is a list, and a reference is a UUID.
 Row = dict[str, Any]
 Tables = Mapping[str, Mapping[uuid.UUID, Row]]
+
+
+class UnreachableError(CommandError):
+    """No server of a database answers."""
 
 
 @dataclasses.dataclass
@@ -87,7 +93,7 @@ def fetch_schema(remotes: str, name: str) -> Any:
             return request_schema(remote, name)
         except (OSError, ValueError) as error:
             causes.append(f"{remote}: {error}")
-    raise CommandError(f"cannot read the database {name}: {'; '.join(causes)}")
+    raise UnreachableError(f"cannot read the database {name}: {'; '.join(causes)}")
 
 
 class Database(ovs.db.idl.Idl):  # type: ignore[misc]
@@ -150,7 +156,7 @@ class Database(ovs.db.idl.Idl):  # type: ignore[misc]
             if self.is_current():
                 return
             if time.monotonic() >= deadline:
-                raise CommandError(f"the database {self.name} at {self.session_name()} does not answer")
+                raise UnreachableError(f"the database {self.name} at {self.session_name()} does not answer")
             wait_for_updates([self], timeout=1)
 
     def commit_changes(self, changes: Changes) -> None:
@@ -189,6 +195,18 @@ class Database(ovs.db.idl.Idl):  # type: ignore[misc]
             self.run()
         if status not in (transaction.SUCCESS, transaction.UNCHANGED):
             raise CommandError(f"the database {self.name} rejects a transaction: {transaction.get_error()}")
+
+
+def retry_until_reachable(function: Callable[[], Result]) -> Result:
+    """For a daemon, which may start before its databases."""
+    failures = FailureLog(logging.warning)
+    while True:
+        failures.start_pass()
+        try:
+            return function()
+        except UnreachableError as error:
+            failures.add_failure("OVN", error)
+            time.sleep(1)
 
 
 def wait_for_updates(databases: Iterable[Database], timeout: float, descriptors: Sequence[int] = ()) -> None:

@@ -11,7 +11,7 @@ import tempfile
 from blocknat_connector.api import Api
 from blocknat_connector.commands import CommandError
 from blocknat_connector.ovn import central, chassis, northbound, settings
-from blocknat_connector.ovn.database import Database, configure_tls
+from blocknat_connector.ovn.database import Database, configure_tls, retry_until_reachable
 from blocknat_connector.ovn.declarations import Declarations
 
 
@@ -55,13 +55,13 @@ def build_parser() -> argparse.ArgumentParser:
 
 def run_chassis(arguments: argparse.Namespace) -> None:
     """Takes the southbound database and its credential from the settings of ovn-controller."""
-    switch = Database(arguments.switch, "Open_vSwitch", chassis.SWITCH_COLUMNS)
-    switch.wait_until_current()
+    switch = retry_until_reachable(lambda: Database(arguments.switch, "Open_vSwitch", chassis.SWITCH_COLUMNS))
+    retry_until_reachable(switch.wait_until_current)
     if not (remotes := chassis.get_switch_settings(switch).get("ovn-remote")):
         raise CommandError("Open vSwitch has no external_ids:ovn-remote, so this host is no OVN chassis")
     for row in switch.rows["SSL"].values():
         configure_tls(row["private_key"], row["certificate"], row["ca_cert"])
-    southbound = Database(remotes, "OVN_Southbound", chassis.SOUTHBOUND_COLUMNS)
+    southbound = retry_until_reachable(lambda: Database(remotes, "OVN_Southbound", chassis.SOUTHBOUND_COLUMNS))
     chassis.ChassisReconciler(switch, southbound).reconcile_forever()
 
 
@@ -71,8 +71,10 @@ def run_northbound_command(arguments: argparse.Namespace) -> None:
             raise ValueError("--private-key, --certificate and --ca-cert must be given together")
         configure_tls(arguments.private_key, arguments.certificate, arguments.ca_cert)
     if arguments.command == "central":
-        database = Database(arguments.northbound, northbound.DATABASE_NAME, northbound.COLUMNS, leader_only=True)
-        southbound = Database(arguments.southbound, "OVN_Southbound", central.SOUTHBOUND_COLUMNS)
+        database = retry_until_reachable(
+            lambda: Database(arguments.northbound, northbound.DATABASE_NAME, northbound.COLUMNS, leader_only=True))
+        southbound = retry_until_reachable(
+            lambda: Database(arguments.southbound, "OVN_Southbound", central.SOUTHBOUND_COLUMNS))
         with tempfile.TemporaryDirectory() as directory:
             declarations = Declarations(Api(arguments.context), arguments.vm_prefix, pathlib.Path(directory, "renewal"))
             central.Central(database, southbound, declarations).reconcile_forever()

@@ -1,0 +1,47 @@
+# The OVN connector
+
+## Problem
+
+OVN sends a router's shared SNAT through one gateway chassis. Before the connector, one VM needed a hand-built TAP, logical port and route, and
+then lost its tenant's other subnets. NAT traffic must pass the port's security and ACLs in both directions, leave on the VM's own chassis, and obey P1
+although OVN forwards by address and reuses addresses.
+
+## Where the agent joins
+
+Only the chosen option was built. The others were rejected from the sources of OVN 23.03.1 and Neutron.
+
+| Option | Result |
+| --- | --- |
+| The agent on the VM's own port | It bypasses the ACLs (N243). With only the replies delivered there, conntrack sees half of each flow. |
+| A NAT port on the tenant's switch | The guest would need a route to it, and Neutron owns that switch. |
+| One local port for each router, and a bridge of ours that splits by address | Fewest rows, but only a running connector would keep a reused address from its predecessor's flows. |
+| A bound port for each VM | A migration would wait for a second binding. |
+| **A `localport` for each VM on a transit switch, and a router policy** | It exists on every chassis, so the destination connects it in advance. |
+
+The policy matches `outport`, which routing has chosen by then. So east-west traffic to a subnet that the connector has not seen stays in OVN.
+
+## Naming the VM
+
+| Option | Result |
+| --- | --- |
+| Its address | A successor gets the replies until the connector acts. As a mutant of the ACL or of the policy, it fails two or three tests. |
+| `is_chassis_resident("port")` | It is false on an additional chassis, so a migrated guest would have no egress until Neutron changes the binding. |
+| **The address set of a port group with that port alone** | The group's reference is weak, so the deleting transaction empties the set. It costs each chassis two address sets for each VM. |
+
+The agent therefore need not probe for the guest, which would also stop the fast path 0.8 s after the agent's death. The name `blocknat-dedicated.ID`
+tells it so. Its ARP queries do not cross the router, so the chassis's process sends the answer when a guest has arrived. `arp_proxy` would have
+answered before that, and switched an announced migration early.
+
+## Where the setting is
+
+The first plan was a key in the router's `external_ids`. Neutron's `update_router` replaces that whole column, so a tenant who renames a router would have
+removed it. The transit switch holds it instead. Neutron's current sync skips router ports, routes and port groups without its own keys; whatever
+another version deletes is restored. No real Neutron was run: the tests write the rows as it does.
+
+## Wrong guesses
+
+- That the address set was enough. An independent tester (a model) found N543 to N546 within six minutes of the first version.
+- That installing `ovn-host` for the tests was harmless. Every agent on the machine then moved to port 16081. The agent now also needs Open vSwitch's database.
+- That the connector would be the slow part. With 10,000 ports it is ovn-northd 23.03, which recomputes everything at each change, and a new VM takes two
+  such rounds. [The manual](../../docs/performance/ovn.md) has the figures. Fewer rows for each VM would help most, and need another way to name it.
+- `set-gateway` first read the whole database, as `list` does, which took 7.6 s with 10,000 ports. It now monitors one router's rows.
