@@ -57,7 +57,7 @@ def run_chassis(arguments: argparse.Namespace) -> None:
     """Takes the southbound database and its credential from the settings of ovn-controller."""
     switch = retry_until_reachable(lambda: Database(arguments.switch, "Open_vSwitch", chassis.SWITCH_COLUMNS))
     retry_until_reachable(switch.wait_until_current)
-    if not (remotes := chassis.get_switch_settings(switch).get("ovn-remote")):
+    if not (remotes := chassis.get_switch_settings(switch).get("ovn-remote", "")):
         raise CommandError("Open vSwitch has no external_ids:ovn-remote, so this host is no OVN chassis")
     for row in switch.rows["SSL"].values():
         configure_tls(row["private_key"], row["certificate"], row["ca_cert"])
