@@ -89,5 +89,46 @@ TEST_F(AdmissionControlTest, IgnoresALimitThatItHasNotRequested) {
   EXPECT_EQ(offer_flows(500ms), 500U);
 }
 
+/// Counts the passes over the VMs, each of which pauses a process with thousands of them.
+class AdmissionCostTest : public testing::Test, public DatagramSink {
+ public:
+  void send_datagrams(std::span<const Datagram> /*datagrams*/) override {}
+
+  void read_packets(Duration duration, bool has_backlog) {
+    for (const MonotonicTime end_time = current_time + duration; current_time < end_time;) {
+      current_time += 1ms;
+      admission.record_shared_read({current_time, current_time, has_backlog}, [] { return 0U; });
+      admission.handle_timeout(current_time);
+    }
+  }
+
+  MonotonicTime current_time{1s};
+  int pass_count = 0;
+  Bundler tunnel{*this};
+  AdmissionControl admission{[this](const nat::LimitUpdater& /*update*/) { ++pass_count; }, tunnel};
+};
+
+TEST_F(AdmissionCostTest, BriefBacklogsDoNotKeepItSampling) {
+  read_packets(60ms, /*has_backlog=*/true);
+  for (int round = 0; round < 100; ++round) {
+    read_packets(15ms, /*has_backlog=*/false);
+    read_packets(5ms, /*has_backlog=*/true);
+  }
+  EXPECT_LE(pass_count, 3);
+}
+
+TEST_F(AdmissionCostTest, ManyCongestedBordersCostOneMorePassPerSample) {
+  for (std::uint32_t index = 1; index <= 16; ++index) {
+    admission.record_border_congestion(get_border_endpoint(index), kHostId, current_time);
+  }
+  pass_count = 0;
+  for (std::uint32_t index = 1; index <= 16; ++index) {
+    admission.handle_border_limit(get_border_endpoint(index).address, {kHostId, 1000 - index, true},
+                                  current_time);
+  }
+  EXPECT_EQ(admission.get_border_limit(), 984);
+  EXPECT_EQ(pass_count, 1);
+}
+
 }  // namespace
 }  // namespace blocknat::agent

@@ -76,7 +76,7 @@ void AdmissionControl::handle_border_limit(Ipv4Address source, const tunnel::Flo
   if (limit.limit != 0) {
     summary_.record_border_overload(source, current_time);
   }
-  if (borders_.get_limit() != previous_limit) {
+  if (borders_.get_limit() != previous_limit && !std::exchange(has_published_border_limit_, true)) {
     publish_limits(current_time);
   }
 }
@@ -111,7 +111,7 @@ void AdmissionControl::handle_timeout(MonotonicTime current_time) {
     total_flow_rate += vm.rates.flows;
   }
   borders_.send_reports(highest_flow_rate, total_flow_rate, current_time);
-  const bool is_shared_queue_busy = shared_queue_.take_sample(highest_flow_rate, current_time);
+  shared_queue_.take_sample(highest_flow_rate, current_time);
   for (auto entry = vm_queues_.begin(); entry != vm_queues_.end();) {
     const auto vm = meter_.get_vms().find(entry->first);
     const bool is_busy = vm != meter_.get_vms().end() &&
@@ -122,15 +122,17 @@ void AdmissionControl::handle_timeout(MonotonicTime current_time) {
     uplink_limits_.clear();
   }
   publish_limits(current_time);
-  next_sample_time_ = is_shared_queue_busy || borders_.has_congested_border() ||
-                              !vm_queues_.empty() || !uplink_limits_.empty()
+  has_published_border_limit_ = false;
+  // A sample of thousands of VMs causes a brief backlog, which must not cause the next sample.
+  next_sample_time_ = is_overloaded() || borders_.has_congested_border() || !vm_queues_.empty() ||
+                              !uplink_limits_.empty()
                           ? current_time + congestion::kSampleInterval
                           : kNoDeadline;
 }
 
 void AdmissionControl::read_counters(MonotonicTime current_time) {
-  visit_vms_([&](const flow::VmState& state, const flow::VmLimits& limits) {
-    meter_.read_counters(state, limits, current_time);
+  visit_vms_([&](const flow::VmState& state, const flow::VmLimits& /*limits*/) {
+    meter_.read_flow_count(state, current_time);
   });
   meter_.finish_interval(current_time);
 }
@@ -149,6 +151,10 @@ std::optional<double> AdmissionControl::find_own_limit(VmId vm_id) const {
 void AdmissionControl::publish_limits(MonotonicTime current_time) {
   const std::uint64_t time_ns = current_time.time_since_epoch().count();
   const std::optional<double> common_limit = get_lower_limit(get_host_limit(), get_border_limit());
+  const bool may_have_limit = common_limit || !vm_queues_.empty() || !uplink_limits_.empty();
+  if (!std::exchange(has_published_limit_, may_have_limit) && !may_have_limit) {
+    return;
+  }
   visit_vms_([&](const flow::VmState& state, flow::VmLimits& limits) {
     const VmId vm_id(state.vm_id);
     const std::optional<double> own_limit = find_own_limit(vm_id);

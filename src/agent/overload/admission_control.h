@@ -105,6 +105,10 @@ class AdmissionControl {
   std::map<VmId, Queue> vm_queues_;
   std::map<VmId, double> uplink_limits_;
   MonotonicTime uplink_limit_end_time_;
+  /// False if no VM has a limit from this object or a predecessor, which saves a visit of each.
+  bool has_published_limit_ = true;
+  /// Since the last sample. Every congested border changes its limit in each interval.
+  bool has_published_border_limit_ = false;
   MonotonicTime next_sample_time_ = kNoDeadline;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 constexpr double kAveragingSeconds = 0.7;
 
-VmLoad read_totals(const flow::VmState& state, const flow::VmLimits& limits) {
+std::array<DirectionLoad, 2> read_totals(const flow::VmState& state, const flow::VmLimits& limits) {
   nat::VmStatus status;
   nat::read_traffic_counters(state, status);
   const auto make_load = [](std::uint64_t bytes, std::uint64_t packets,
@@ -18,30 +18,40 @@ VmLoad read_totals(const flow::VmState& state, const flow::VmLimits& limits) {
     return DirectionLoad{static_cast<double>(bytes), static_cast<double>(packets),
                          static_cast<double>(flow::load_shared(bucket.dropped_packets))};
   };
-  return {static_cast<double>(status.created_flows),
-          {make_load(status.outbound_bytes, status.outbound_packets, limits.share_buckets[0]),
-           make_load(status.inbound_bytes, status.inbound_packets, limits.share_buckets[1])}};
+  return {make_load(status.outbound_bytes, status.outbound_packets, limits.share_buckets[0]),
+          make_load(status.inbound_bytes, status.inbound_packets, limits.share_buckets[1])};
 }
 
 }  // namespace
 
-void TrafficMeter::read_counters(const flow::VmState& state, const flow::VmLimits& limits,
-                                 MonotonicTime current_time) {
+TrafficMeter::Vm& TrafficMeter::read_flow_count(const flow::VmState& state,
+                                                MonotonicTime current_time) {
   const auto [entry, is_new] = vms_.try_emplace(VmId(flow::load_shared(state.vm_id)));
   Vm& vm = entry->second;
-  const VmLoad previous = std::exchange(vm.totals, read_totals(state, limits));
-  const double seconds = to_seconds(current_time - std::exchange(vm.read_time, current_time));
-  if (is_new || seconds <= 0) {
+  const double previous_count =
+      std::exchange(vm.totals.flows, static_cast<double>(flow::load_shared(state.created_count)));
+  const MonotonicTime previous_time = std::exchange(vm.read_time, current_time);
+  vm.interval_seconds = is_new ? 0 : to_seconds(current_time - previous_time);
+  if (const double seconds = vm.interval_seconds; seconds > 0) {
+    vm.rates.flows = std::max(vm.totals.flows - previous_count, 0.0) / seconds;
+    vm.mean_flow_rate +=
+        (vm.rates.flows - vm.mean_flow_rate) * seconds / (seconds + kAveragingSeconds);
+  }
+  return vm;
+}
+
+void TrafficMeter::read_counters(const flow::VmState& state, const flow::VmLimits& limits,
+                                 MonotonicTime current_time) {
+  Vm& vm = read_flow_count(state, current_time);
+  const auto previous = std::exchange(vm.totals.directions, read_totals(state, limits));
+  const double seconds = vm.interval_seconds;
+  if (seconds <= 0) {
     return;
   }
-  vm.rates.flows = std::max(vm.totals.flows - previous.flows, 0.0) / seconds;
-  vm.mean_flow_rate +=
-      (vm.rates.flows - vm.mean_flow_rate) * seconds / (seconds + kAveragingSeconds);
   for (std::size_t index = 0; index < vm.rates.directions.size(); ++index) {
     for (const auto counter :
          {&DirectionLoad::bytes, &DirectionLoad::packets, &DirectionLoad::dropped_packets}) {
-      const double increase =
-          vm.totals.directions[index].*counter - previous.directions[index].*counter;
+      const double increase = vm.totals.directions[index].*counter - previous[index].*counter;
       vm.rates.directions[index].*counter = std::max(increase, 0.0) / seconds;
     }
   }

@@ -40,11 +40,15 @@ class TrafficMeter {
     double mean_flow_rate = 0;
     MonotonicTime last_packet_time = MonotonicTime::min();
     MonotonicTime read_time;
+    /// 0 in the VM's first interval.
+    double interval_seconds = 0;
   };
 
   /// Ends an interval for one VM.
   void read_counters(const flow::VmState& state, const flow::VmLimits& limits,
                      MonotonicTime current_time);
+  /// The same for the flow rates alone, which takes a third of the cache lines.
+  Vm& read_flow_count(const flow::VmState& state, MonotonicTime current_time);
   /// Forgets the VMs that were not read at `current_time`.
   void finish_interval(MonotonicTime current_time);
   const boost::unordered_flat_map<VmId, Vm>& get_vms() const { return vms_; }
