@@ -88,7 +88,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->check(CLI::Range(0.0, 1e6));
   command
       .add_option("--hosts-per-process", settings.hosts_per_process,
-                  "Run this many host agents in one process")
+                  "Run this many host agents in one process (default: by scenario, or 1)")
       ->check(CLI::Range(1, 30'000));
   command.add_option("--vm-workers", settings.vm_worker_count, "VM processes (default: by rate)")
       ->check(CLI::Range(1, 250));

@@ -37,7 +37,7 @@ Status check_packet_path(const RunSettings& settings) {
       (!settings.uses_namespaces() || settings.nat != NatKind::Blocknat)) {
     return make_error("--egress=direct requires --packet-path=tap and --nat=blocknat");
   }
-  if (settings.uses_namespaces() && settings.hosts_per_process != 1) {
+  if (settings.uses_namespaces() && settings.hosts_per_process > 1) {
     return make_error("--packet-path={} requires --hosts-per-process=1", path_name);
   }
   if (settings.uses_namespaces() && has_machines && settings.rack_network == 0) {

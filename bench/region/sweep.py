@@ -27,7 +27,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--loads", type=float, nargs="+", default=[1.0], help="factors on the rate per VM")
     parser.add_argument("--sizes", type=float, nargs="+", default=[1.0],
                         help="factors on the hosts, borders, tenants, VMs and rate")
-    parser.add_argument("--hosts-per-process", type=int, nargs="+", default=[300])
+    parser.add_argument("--hosts-per-process", type=int, nargs="+", default=[215])
     parser.add_argument("--warmup", help="replaces the scenario's warmup, such as 10s")
     parser.add_argument("--duration", help="replaces the scenario's duration")
     parser.add_argument("--repeats", type=int, default=1)

@@ -7,6 +7,7 @@ topology:
   controllers: 3
   borders: 16
   hosts: 3000
+  hosts_per_process: 215
   tenants:
     - {name: tenant, count: 800, vms: 60000, vm_skew: 0.4, addresses: [1, 8]}
 traffic:

@@ -1,6 +1,6 @@
 # The whole region at peak: 1.5 million new connections/s, 25 million live. The warm-up outlasts the
 # reuse delay, so holds expire and ports are reused throughout the measured time.
-# On one machine, pass --hosts-per-process 250. docs/performance.md has the other options, and what 32 cores reach.
+# It needs 32 cores: see docs/performance.md.
 name: region-peak
 seed: 1
 duration: 30s
@@ -9,6 +9,7 @@ topology:
   controllers: 3
   borders: 16
   hosts: 3000
+  hosts_per_process: 215
   tenants:
     - {name: tenant, count: 800, vms: 60000, vm_skew: 0.4, addresses: [1, 8]}
 traffic:

@@ -1,5 +1,5 @@
 # A zone dies with the leader, and its VMs are declared on the other hosts. The floors of `full` take
-# 90% of its pool. With --hosts-per-process 26 it fits four cores.
+# 90% of its pool. It fits four cores.
 name: zone-evacuation
 seed: 3
 duration: 85s
@@ -8,6 +8,7 @@ topology:
   controllers: 3
   borders: 16
   hosts: 156
+  hosts_per_process: 26
   zones: 3
   tenants:
     - {name: roomy, vms: 300}

@@ -29,7 +29,7 @@ struct BorderOptions {
   bool sends_router_probes = true;
   std::size_t worker_count = 1;
   /// Minimum time between a worker's batches on the stand-in link, unless it has a backlog.
-  Duration batch_interval = 1100us;
+  Duration batch_interval = 800us;
 };
 
 }  // namespace blocknat::border

@@ -2,6 +2,8 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <array>
 
@@ -19,6 +21,25 @@ constexpr int kMaxReadsPerBundledBatch = 16;
 constexpr Duration kMaxBatchDuration = 2ms;
 /// Keeps the large batches of a congested TUN uplink from starving requests and probes.
 constexpr std::uint64_t kInboundPacketsPerTunnelRead = 64;
+
+/// Lets the calling thread preempt others with the default slice when it wakes up. It needs no
+/// privilege, and has no effect before Linux 6.12.
+void request_time_slice(Duration slice) {
+  // The first version of struct sched_attr, whose header conflicts with <sched.h>.
+  struct {
+    std::uint32_t size, policy;
+    std::uint64_t flags;
+    std::int32_t nice;
+    std::uint32_t priority;
+    std::uint64_t runtime_ns, deadline_ns, period_ns;
+  } attributes{.size = sizeof attributes,
+               .policy = SCHED_OTHER,
+               .nice = getpriority(PRIO_PROCESS, 0),
+               .runtime_ns = static_cast<std::uint64_t>(slice.count())};
+  if (sched_getscheduler(0) == SCHED_OTHER) {
+    syscall(SYS_sched_setattr, 0, &attributes, 0);
+  }
+}
 
 Result<std::unique_ptr<DatagramSocket>> open_socket(const BorderOptions& options,
                                                     std::uint16_t port) {
@@ -82,6 +103,9 @@ void Worker::set_routing_state(link::HelloState state) {
 
 void Worker::run_loop(const std::stop_token& stop_token, bool is_primary, Duration batch_interval) {
   pthread_setname_np(pthread_self(), "border-worker");
+  if (batch_interval > 0s) {
+    request_time_slice(batch_interval);
+  }
   MonotonicTime next_tick_time;
   MonotonicTime next_announcement_time = is_primary ? MonotonicTime() : kNoDeadline;
   link::HelloState announced_state = link::HelloState::Down;

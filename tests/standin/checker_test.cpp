@@ -260,6 +260,20 @@ TEST_F(BindingCheckerTest, TupleOfAKilledHostIsFreeAfterTheReuseDelay) {
   EXPECT_EQ(violations, ViolationCounts{});
 }
 
+TEST_F(BindingCheckerTest, OnlyTheEvacuatedVmTakesItsFormerBlockAtOnceAndNoUdpTuple) {
+  plan.outages_by_host[0].push_back({OutageKind::Killed, 200, kNever});
+  plan.name_index_by_vm[2] = 0;
+  plan.vms[3].host = 2;
+  send_packet(0, 100, kAck);
+  send_packet(0, 100);
+  send_packet(2, 300, kSyn);
+  EXPECT_EQ(violations, ViolationCounts{});
+  send_packet(2, 300);
+  EXPECT_EQ(violations, ViolationCounts{.early_reuse = 1});
+  send_packet(3, 400, kSyn, {get_public_address(0), 2049});
+  EXPECT_EQ(violations, ViolationCounts{.early_reuse = 2});
+}
+
 TEST_F(BindingCheckerTest, ReportsPrivateSourceAndAnotherTenantsAddress) {
   send_packet(0, 100, 0, {Ipv4Address(plan.vms[0].private_address), 5000});
   send_packet(10, 100);

@@ -37,13 +37,13 @@ TEST(CpuAssignmentTest, PackedProcessSharesNoCpuWithFaultTargets) {
 
   EXPECT_EQ(count_cpus(layout.agents.front()), 1);
   for (const launcher::NodeSpec& agent : std::span(layout.agents).subspan(1)) {
-    EXPECT_EQ(count_cpus(agent), 17) << "every CPU of agents and borders but the packed process's";
+    EXPECT_EQ(count_cpus(agent), 19) << "every CPU of agents and borders but the packed process's";
   }
 }
 
 TEST(CpuAssignmentTest, ProcessesThatDoNotFitUseTheCpusOfTheBordersToo) {
   for (const launcher::NodeSpec& agent : make_pinned_layout(std::vector(15, 200UL)).agents) {
-    EXPECT_EQ(count_cpus(agent), 18);
+    EXPECT_EQ(count_cpus(agent), 20);
   }
   for (const launcher::NodeSpec& agent : make_pinned_layout(std::vector(12, 250UL)).agents) {
     EXPECT_EQ(count_cpus(agent), 1);

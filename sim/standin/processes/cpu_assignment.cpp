@@ -32,14 +32,14 @@ void distribute_processes(auto&& processes, Cpus cpus) {
   }
 }
 
-/// Gives each large process a CPU of its own, if that leaves a third of `available` to the borders.
+/// Gives each large process a CPU of its own, if that leaves 30% of `available` to the borders.
 /// Every other process may run on any CPU that remains in `available`, so it waits for none while
 /// another is idle. The targets of faults, which have one host each, are the last of `agents`.
 void assign_agent_cpus(std::span<launcher::NodeSpec> agents, Cpus& available) {
   const bool is_packed = agents.front().host_names.size() > 1;
   std::size_t large_count = std::ranges::count_if(
       agents, [&](const auto& agent) { return !is_packed || agent.host_names.size() > 1; });
-  if (large_count > available.size() * 2 / 3) {
+  if (large_count > available.size() * 7 / 10) {
     large_count = 0;
   }
   for (launcher::NodeSpec& agent : agents.first(large_count)) {
@@ -47,6 +47,12 @@ void assign_agent_cpus(std::span<launcher::NodeSpec> agents, Cpus& available) {
   }
   for (launcher::NodeSpec& agent : agents.subspan(large_count)) {
     agent.command_prefix = make_taskset_command(available);
+  }
+}
+
+void set_background_cpus(std::span<launcher::NodeSpec> nodes, Cpus cpus) {
+  for (launcher::NodeSpec& node : nodes) {
+    node.extra_arguments.push_back(fmt::format("--background-cpus={}", fmt::join(cpus, ",")));
   }
 }
 
@@ -90,8 +96,7 @@ Status assign_cpus(const RunSettings& settings, Layout& layout) {
   Cpus available = settings.pinned_cpus;
   // With hundreds of agent processes, nearly every packet costs a wake-up.
   const bool has_many_agents = layout.agents.size() > 200;
-  const std::size_t control_count =
-      std::max<std::size_t>(1, available.size() / (has_many_agents ? 16 : 8));
+  const std::size_t control_count = std::max<std::size_t>(1, available.size() / 16);
   const std::size_t required_count =
       control_count + layout.vm_workers.size() + layout.internet_workers.size() + 3;
   // Small runs stay unpinned, so that they can share a machine
@@ -106,9 +111,6 @@ Status assign_cpus(const RunSettings& settings, Layout& layout) {
                       available.size());
   }
   const Cpus control_cpus = take_cpus(available, control_count);
-  for (launcher::NodeSpec& controller : layout.controllers) {
-    controller.command_prefix = make_taskset_command(control_cpus);
-  }
   distribute_processes(layout.vm_workers, take_cpus(available, layout.vm_workers.size()));
   distribute_processes(layout.internet_workers,
                        take_cpus(available, layout.internet_workers.size()));
@@ -119,12 +121,17 @@ Status assign_cpus(const RunSettings& settings, Layout& layout) {
     assign_agent_cpus(layout.agents, available);
   }
   distribute_processes(layout.borders, available);
-  for (auto* nodes : {&layout.agents, &layout.borders}) {
-    for (launcher::NodeSpec& node : *nodes) {
-      node.extra_arguments.push_back(
-          fmt::format("--background-cpus={}", fmt::join(control_cpus, ",")));
-    }
+  // Bursts of grants and the borders' replication need more than the control CPUs. The agents'
+  // background threads stay there, because their page faults cannot be preempted.
+  std::vector<int> shared_cpus(control_cpus.begin(), control_cpus.end());
+  if (!has_many_agents) {
+    shared_cpus.insert(shared_cpus.end(), available.begin(), available.end());
   }
+  for (launcher::NodeSpec& controller : layout.controllers) {
+    controller.command_prefix = make_taskset_command(shared_cpus);
+  }
+  set_background_cpus(layout.agents, control_cpus);
+  set_background_cpus(layout.borders, shared_cpus);
   return {};
 }
 

@@ -67,7 +67,7 @@ std::vector<NodeSpec> make_nodes(NodeKind kind, std::string_view prefix, std::ui
 
 /// Returns how many workers can exchange the scenario's traffic with `peer_count` processes.
 std::uint32_t choose_worker_count(const Plan& plan, std::size_t peer_count) {
-  constexpr double kConnectionRatePerWorker = 380'000;
+  constexpr double kConnectionRatePerWorker = 440'000;
   constexpr double kDatagramRatePerWorker = 140'000;
   constexpr double kUnbundledDatagramsPerConnection = 6;
   constexpr double kMaxDatagramRatePerPeer = 3'500;

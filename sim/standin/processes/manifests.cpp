@@ -54,6 +54,12 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
   if (plan.migrating_vms.contains(index)) {
     vm.set_guest_id(vm.name());  // Makes a change of the host a live migration.
   }
+  // An evacuated VM gets its former blocks only with the same guest ID or interface. On the other
+  // paths it keeps its interface.
+  if (context.settings.packet_path == PacketPath::Datagram &&
+      std::ranges::count(plan.scenario.faults, FaultAction::EvacuateVms, &Fault::action) != 0) {
+    vm.set_guest_id(vm.name());
+  }
   switch (context.settings.packet_path) {
     case PacketPath::Datagram:
       vm.set_interface(
@@ -61,7 +67,7 @@ proto::Vm make_vm(const RunContext& context, std::uint32_t index) {
       break;
     case PacketPath::Tap:
     case PacketPath::VhostUser:
-      vm.set_interface(get_guest_device_name(index));
+      vm.set_interface(get_guest_device_name(plan.get_name_index(index)));
   }
   return vm;
 }

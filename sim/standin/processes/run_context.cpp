@@ -35,6 +35,11 @@ Result<RunContext> make_run_context(RunSettings settings) {
   BLOCKNAT_ASSIGN_OR_RETURN(scenario,
                             parse_scenario(settings.scenario_text, settings.scenario_path));
   scale_rates(scenario, settings.rate_scale);
+  if (settings.hosts_per_process == 0) {
+    settings.hosts_per_process = settings.uses_namespaces() || !settings.machine_addresses.empty()
+                                     ? 1
+                                     : scenario.hosts_per_process;
+  }
   if (!settings.egress.empty()) {
     scenario.settings = scenario.settings.value_or(make_default_settings());
     scenario.settings->set_direct_egress(settings.egress == "direct");

@@ -49,7 +49,8 @@ struct RunSettings {
   std::string egress;
   /// Empty: the directory of this program.
   std::string daemon_directory;
-  std::uint32_t hosts_per_process = 1;
+  /// make_run_context replaces 0 with the scenario's default.
+  std::uint32_t hosts_per_process = 0;
   /// 0 derives the count from the offered rate.
   std::uint32_t vm_worker_count = 0;
   std::uint32_t internet_worker_count = 0;

@@ -135,9 +135,11 @@ class FaultPlanner {
     BLOCKNAT_RETURN_IF_ERROR(select_failed_targets(fault));
     const Indexes source_list = list_target_hosts(fault);
     const std::set sources(source_list.begin(), source_list.end());
+    // A VM that returned to a host would find its device's name in use.
+    evacuated_hosts_.insert(sources.begin(), sources.end());
     Indexes destinations = make_range(0, plan_.scenario.host_count);
     std::erase_if(destinations, [&](std::uint32_t host) {
-      return sources.contains(host) || is_host_failed(host, fault.start_tick);
+      return evacuated_hosts_.contains(host) || is_host_failed(host, fault.start_tick);
     });
     if (destinations.empty() || has_migrations()) {
       return make_error("{}: evacuate_vms requires a running host, and no earlier migrate_vms",
@@ -294,6 +296,7 @@ class FaultPlanner {
   std::vector<std::uint16_t> gateway_by_address_;
   /// The latest replacement of each initial VM.
   Indexes current_vms_;
+  std::set<std::uint32_t> evacuated_hosts_;
   std::uint32_t moved_probe_count_ = 0;
 };
 

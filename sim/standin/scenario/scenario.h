@@ -156,6 +156,8 @@ struct Scenario {
   std::uint32_t controller_count = 3;
   std::uint32_t border_count = 0;
   std::uint32_t host_count = 0;
+  /// The default of RunSettings::hosts_per_process on the datagram path of one machine.
+  std::uint32_t hosts_per_process = 1;
   /// 1: no zone is declared.
   std::uint32_t zone_count = 1;
   std::optional<proto::Settings> settings;

@@ -112,10 +112,12 @@ TenantGroup decode_group(const ConfigNode& node, const Scenario& scenario) {
 }
 
 void decode_topology(const ConfigNode& node, Scenario& scenario) {
-  node.check_keys({"controllers", "borders", "hosts", "zones", "settings", "tenants"});
+  node.check_keys(
+      {"controllers", "borders", "hosts", "hosts_per_process", "zones", "settings", "tenants"});
   scenario.controller_count = read_integer(node, "controllers", 3, 1, 7);
   scenario.border_count = node.at("borders").as_uint32(1, 64);
   scenario.host_count = node.at("hosts").as_uint32(1, 30'000);
+  scenario.hosts_per_process = read_integer(node, "hosts_per_process", 1, 1, 30'000);
   scenario.zone_count =
       read_integer(node, "zones", 1, 1, std::min(scenario.border_count, scenario.host_count));
   if (const ConfigNode* settings = node.find("settings")) {

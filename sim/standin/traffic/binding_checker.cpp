@@ -42,6 +42,16 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
+/// During a probation the NAT matches each DNS answer to its query, and reuses the tuple at once.
+bool may_have_probations(const Plan& plan) {
+  return std::ranges::any_of(plan.vms, [](const PlannedVm& vm) { return vm.has_faults; });
+}
+
+/// An evacuated VM may take over its former blocks for TCP, DNS and ping (docs/zones.md).
+bool is_same_guest(const Plan& plan, std::uint32_t first_vm, std::uint32_t second_vm) {
+  return plan.get_name_index(first_vm) == plan.get_name_index(second_vm);
+}
+
 bool have_common_host(const Plan& plan, std::uint32_t first_vm, std::uint32_t second_vm) {
   const std::vector<std::uint32_t> hosts = plan.list_hosts(first_vm);
   return std::ranges::find_first_of(hosts, plan.list_hosts(second_vm)) != hosts.end();
@@ -72,6 +82,7 @@ BindingChecker::BindingChecker(const Plan& plan, std::size_t capacity, Tick cloc
                                TrafficStatistics& statistics)
     : plan_(plan),
       clock_tolerance_(clock_tolerance),
+      answered_query_hold_(may_have_probations(plan) ? 0 : kAnsweredQueryHold),
       statistics_(statistics),
       bindings_(capacity),
       block_shift_(compute_block_shift(plan.scenario)),
@@ -180,7 +191,7 @@ Tick BindingChecker::get_idle_timeout(const Binding& binding, Protocol protocol)
 /// Returns the earliest tick at which the VM's other sockets may take the tuple of its live flow.
 Tick BindingChecker::get_own_reuse_tick(const Binding& binding, Protocol protocol) const {
   if (binding.state == BindingState::Answered) {
-    return binding.answer_tick + kAnsweredQueryHold;
+    return binding.answer_tick + answered_query_hold_;
   }
   // The NAT saw the first packet before the server did, and the last one after the VM sent it.
   const bool is_evictable =
@@ -242,6 +253,8 @@ void BindingChecker::check_takeover(const Binding& previous, const Packet& packe
   if (latest_tick < end_tick && !may_be_aborted) {
     statistics_.violations.add_violation(&ViolationCounts::double_bound, current_tick, describe);
   } else if (previous.vm != packet.tag.vm &&
+             (packet.protocol == Protocol::Udp ||
+              !is_same_guest(plan_, previous.vm, packet.tag.vm)) &&
              latest_tick < end_tick + get_timeouts(previous.vm).reuse_delay) {
     statistics_.violations.add_violation(&ViolationCounts::early_reuse, current_tick, describe);
   }
@@ -276,7 +289,8 @@ void BindingChecker::check_block_use(const Packet& packet, Tick current_tick) {
   const std::uint32_t previous_host = plan_.vms[use.vm].host;
   // A block follows a VM that migrates, and may pass to another VM of either host.
   if (previous_host != host && current_tick + clock_tolerance_ < use.release_tick &&
-      !have_common_host(plan_, use.vm, packet.tag.vm)) {
+      !have_common_host(plan_, use.vm, packet.tag.vm) &&
+      !is_same_guest(plan_, use.vm, packet.tag.vm)) {
     statistics_.violations.add_violation(&ViolationCounts::early_reuse, current_tick, [&] {
       return fmt::format(
           "{}, sent from host={} at {} ms, uses a block that host={} must hold until {} ms",

@@ -108,6 +108,7 @@ class BindingChecker {
 
   const Plan& plan_;
   Tick clock_tolerance_;
+  Tick answered_query_hold_;
   TrafficStatistics& statistics_;
   std::vector<Timeouts> timeouts_by_group_;
   TupleTable<Binding> bindings_;

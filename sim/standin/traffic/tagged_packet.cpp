@@ -27,7 +27,8 @@ constexpr std::size_t kTimestampOptionSize = 12;
 /// The timestamp option's kind and length, after two NOPs or, in a SYN, after "SACK permitted".
 constexpr std::uint32_t kTimestampOptionHeader = 0x0101'080a;
 constexpr std::uint32_t kSynTimestampOptionHeader = 0x0402'080a;
-constexpr std::size_t kDnsHeaderSize = 12;
+/// With the question, which a NAT compares to match a reply.
+constexpr std::size_t kDnsHeaderSize = 20;
 constexpr std::uint32_t kDnsQueryFlags = 0x0100;
 constexpr std::uint32_t kDnsResponseFlags = 0x8180;
 constexpr std::array<std::uint8_t, 4> kProtocolNumbers{6, 17, 1, 17};
@@ -163,6 +164,8 @@ void encode_transport(const Packet& packet, std::uint8_t* output, std::size_t si
                               (is_inbound ? kDnsResponseFlags : kDnsQueryFlags));
       writer.write_big_endian(is_inbound ? 0x1'0001 : 0x1'0000);  // Question and answer counts.
       writer.write_big_endian(0);
+      writer.write_big_endian(0x02'76'6d'00);  // The name "vm".
+      writer.write_big_endian(0x1'0001);       // Type A, class IN.
     }
     writer.write_tag(packet.tag);
     writer.write_filler(size - get_tag_offset(packet.protocol) - sizeof(FlowTag));

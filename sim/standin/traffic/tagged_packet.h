@@ -14,7 +14,7 @@
 namespace blocknat::sim {
 
 /// Travels in an experimental TCP option (RFC 6994), or at the start of a UDP or ICMP payload,
-/// after the DNS header if there is one.
+/// after the DNS header and question if it has them.
 struct FlowTag {
   /// Sent by the internet side.
   static constexpr std::uint8_t kInbound = 1;

@@ -157,8 +157,8 @@ Result<boost::json::value> FaultScheduler::send_request(std::uint32_t index) {
   const PlannedFault& fault = context_.plan.faults[index];
   if (fault.definition.action == FaultAction::ConfirmDown) {
     for (const std::uint32_t zone : fault.targets) {
-      BLOCKNAT_RETURN_IF_ERROR(
-          api_client_.post(fmt::format("/v1/zones/{}/confirm-down", get_zone_name(zone))));
+      BLOCKNAT_RETURN_IF_ERROR(api_client_.post(
+          fmt::format("/v1/zones/{}/confirm-down?confirm=true", get_zone_name(zone))));
     }
     return {};
   }

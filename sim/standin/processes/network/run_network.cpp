@@ -185,7 +185,7 @@ Status RunNetwork::configure_host(std::size_t host_index,
   std::string tc_commands;
   for (const std::uint32_t vm : vms) {
     // libvirt configures a guest's TAP device in the same way.
-    const std::string tap = get_guest_device_name(vm);
+    const std::string tap = get_guest_device_name(context_->plan.get_name_index(vm));
     ip_commands += fmt::format("tuntap add {0} mode tap vnet_hdr\nlink set {0} txqueuelen {1} up\n",
                                tap, kGuestQueueLength);
     tc_commands += fmt::format("qdisc add dev {} root noqueue\n", tap);

@@ -25,7 +25,7 @@ class TapPorts final : public GuestPorts {
 
   /// The calling thread must be in the namespace of the VM's host.
   Status open_device(std::uint32_t vm) {
-    const std::string name = get_guest_device_name(vm);
+    const std::string name = get_guest_device_name(context_.plan.get_name_index(vm));
     BLOCKNAT_ASSIGN_OR_RETURN(device, open_tap_device(name));
     epoll_event event{.events = EPOLLIN, .data = {.u32 = vm}};
     if (ioctl(device.get(), TUNSETOFFLOAD, TUN_F_CSUM) != 0 ||

@@ -28,11 +28,12 @@ class VhostUserPorts final : public GuestPorts {
     BLOCKNAT_RETURN_IF_ERROR(ensure_directory(directory));
     BLOCKNAT_ASSIGN_OR_RETURN(
         device,
-        VirtioDevice::listen({.socket_path = directory / get_guest_device_name(vm),
-                              .queue_size = guests_.size() <= kMaxLargeGuestCount ? kLargeQueueSize
-                                                                                  : kSmallQueueSize,
-                              .epoll_descriptor = epoll_.get(),
-                              .epoll_tag = kSocketEventFlag | vm}));
+        VirtioDevice::listen(
+            {.socket_path = directory / get_guest_device_name(context_.plan.get_name_index(vm)),
+             .queue_size =
+                 guests_.size() <= kMaxLargeGuestCount ? kLargeQueueSize : kSmallQueueSize,
+             .epoll_descriptor = epoll_.get(),
+             .epoll_tag = kSocketEventFlag | vm}));
     guests_[vm].device = std::move(device);
     if (!get_queues(vm).receive.watch_interrupts(epoll_.get(), vm)) {
       return make_system_error("cannot watch the interrupts of vm={}", vm);
