@@ -14,7 +14,7 @@ because a mass revocation is suspended. Deleting those hosts still cost 40 s for
 | When does it complete? | With the next wait for permits, as before | Up to 80 s: an orchestrator declares VMs one by one, and the second just misses the wait of the first. |
 | | With the wait in progress | Unsafe. A skipped border can catch up to the first fence unnoticed, and renew its permit. The [model](../../models/evacuation.pml) has the counterexample. |
 | | **With its own wait, started within 4 s** | Chosen. Up to ten overlap, and each has all earlier fences, so any of them may be dropped. |
-| Who skips the quarantine? | Any VM of the same name | Rejected: the simulation's `takeover_guest` mutant gives another guest a block that still gets TCP replies. |
+| Who skips the quarantine? | Any VM of the same name | Rejected: the model then gives another guest a block that still gets TCP replies. |
 | | **The same addresses and `guest_id`, or interface** | Chosen. That is what a reboot already trusts. The VM records its last two attachments, because a lease names only an attachment. |
 
 A block that is taken over always gets a probation, even with a `guest_id`: the former guest may still run, and its host's holds are lost. Its long holds

@@ -7,6 +7,9 @@ namespace blocknat::deterministic {
 
 void HostNode::receive_update(const proto::AgentUpdate& update) {
   core_->handle_update(0, update, get_time());
+  if (get_world().has_migrations) {
+    get_world().lease_checker.record_seals(*this);
+  }
   if (!update.leases().empty()) {
     get_world().lease_checker.check_holders();
     get_world().streams.check_holder(get_agent().get_translator());

@@ -71,6 +71,15 @@ void LeaseChecker::check_holders() {
   }
 }
 
+void LeaseChecker::record_seals(const HostNode& host) {
+  for (const auto& [lease_id, listed] : host.get_agent().get_view().get_leases()) {
+    const nat::Lease* lease = host.get_agent().get_translator().get_leases().find_lease(lease_id);
+    if (lease != nullptr && lease->was_sealed) {
+      sealed_leases_.insert(lease_id);
+    }
+  }
+}
+
 void LeaseChecker::check_seal(const HostNode& host, const nat::LeaseConfig& lease) {
   const nat::Vm* vm = host.get_agent().get_translator().find_vm(lease.vm_ids.at(0));
   if (lease.state != nat::LeaseState::Withdrawn && vm != nullptr && !vm->is_frozen()) {
@@ -178,9 +187,7 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
   if (std::ranges::any_of(entry.entry.records(), &proto::LogRecord::has_revoke_all)) {
     world_.streams.forget_lost_streams();
   }
-  for (const proto::Vm& vm : state.get_resources().get_vms()) {
-    vm_interfaces_.try_emplace(VmId(vm.attachment_id()), vm.interface());
-  }
+  record_interfaces(state);
   for (const BlockChange& change : changes.blocks) {
     world_.trace("revision {}: lease {} of host {} on {}:{} is {}", to_string(entry.revision),
                  change.lease_id.get_value(), change.host_id.get_value(),
@@ -193,6 +200,11 @@ void LeaseChecker::handle_entry_revealed(const DecodedEntry& entry, const StateC
       lease_origins_[change.lease_id] = {{host_name, change.key}, entry.revision.sequence};
     } else if (change.state == BlockState::Free && change.previous_state == BlockState::Leased) {
       world_.streams.record_release(change.lease_id);
+      if (sealed_leases_.contains(change.lease_id) &&
+          !has_transfer_record(entry.entry, change.key)) {
+        world_.report_violation("freed_sealed_block: lease {} is released without a revocation",
+                                change.lease_id.get_value());
+      }
     } else if (change.state == BlockState::Quarantined &&
                has_quarantine_record(entry.entry, change.key)) {
       // After a forced cold start, `change` names no lease.
@@ -237,11 +249,27 @@ void LeaseChecker::check_probations(const ClusterState& state) {
   }
 }
 
-bool LeaseChecker::have_same_guests(const LeaseOwners& owners,
-                                    const LeaseOwners& previous_owners) const {
-  return std::ranges::equal(owners, previous_owners, [&](VmId vm_id, VmId previous_id) {
-    return !vm_id.is_valid() || vm_interfaces_.at(vm_id) == vm_interfaces_.at(previous_id);
-  });
+void LeaseChecker::record_interfaces(const ClusterState& state) {
+  const auto record_vm = [this](const proto::Vm& vm) {
+    vm_interfaces_.try_emplace(VmId(vm.attachment_id()), vm.interface());
+  };
+  for (const proto::Vm& vm : state.get_resources().get_vms()) {
+    record_vm(vm);
+  }
+  // The middle of two moves can own a lease without ever being declared.
+  for (const auto& [move_id, move] : state.get_moves().get_moves()) {
+    record_vm(move.destination());
+  }
+}
+
+void LeaseChecker::check_same_guests(const BlockChange& grant, const LeaseOwners& previous_owners) {
+  const auto has_same_guest = [&](VmId vm_id, VmId previous_id) {
+    return !vm_id.is_valid() || vm_interfaces_[vm_id] == vm_interfaces_[previous_id];
+  };
+  if (!std::ranges::equal(grant.owners, previous_owners, has_same_guest)) {
+    world_.report_violation("foreign_takeover: lease {} skips the quarantine of another guest",
+                            grant.lease_id.get_value());
+  }
 }
 
 void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& leases,
@@ -263,13 +291,13 @@ void LeaseChecker::record_grant(const BlockChange& change, const LeaseMap& lease
     const bool is_takeover = block != nullptr && block->is_reissued;
     if (is_takeover) {
       world_.count_event("blocks taken over on another host");
+      check_same_guests(change, previous_grant.owners);
     }
-    world_.internet.check_block_idle(
-        change.key.get_endpoint(), change.block_size,
-        leases.needs_probation(change.key, change.block_size)
-            ? leases.get_probation_duration(change.key.address)
-            : 0s,
-        /*checks_tcp=*/!is_takeover || !have_same_guests(change.owners, previous_grant.owners));
+    world_.internet.check_block_idle(change.key.get_endpoint(), change.block_size,
+                                     leases.needs_probation(change.key, change.block_size)
+                                         ? leases.get_probation_duration(change.key.address)
+                                         : 0s,
+                                     /*checks_tcp=*/!is_takeover);
   }
   if (previous_grant.host_id.is_valid() && previous_grant.host_id != change.host_id) {
     world_.count_event("blocks granted to another host");

@@ -21,6 +21,8 @@ class LeaseChecker final : public controller::StateObserver {
   void check_borders();
   /// Agents hold only revealed leases, and no two hold unfenced leases on the same port (P2).
   void check_holders();
+  /// The blocks that `host` has sealed must be transferred or revoked (S13).
+  void record_seals(const HostNode& host);
   /// No packet leaves a border under a lease whose fence has passed the two rounds (S5).
   void check_outbound_packet(std::span<const std::uint8_t> bytes);
   /// An operator's override may lose the commits after `sequence`. It revokes every block (S4).
@@ -56,8 +58,10 @@ class LeaseChecker final : public controller::StateObserver {
   /// Every controller has the same probations at one revision.
   void check_probations(const ClusterState& state);
   void record_grant(const BlockChange& change, const LeaseMap& leases, bool is_transfer);
-  /// Returns whether each of `owners` has the interface, and so the guest, of its predecessor.
-  bool have_same_guests(const LeaseOwners& owners, const LeaseOwners& previous_owners) const;
+  void record_interfaces(const ClusterState& state);
+  /// Each owner of a block that is taken over has the interface, and so the guest, of its
+  /// predecessor (S7).
+  void check_same_guests(const BlockChange& grant, const LeaseOwners& previous_owners);
   /// The source of a transferred lease has stopped translating on it (S13).
   void check_seal(const HostNode& host, const nat::LeaseConfig& lease);
 
@@ -80,6 +84,7 @@ class LeaseChecker final : public controller::StateObserver {
   std::map<std::string, std::vector<BlockChange>> host_grants_;
   std::set<LeaseId> fenced_leases_;
   std::set<LeaseId> transferred_leases_;
+  std::set<LeaseId> sealed_leases_;
   std::map<LeaseId, LeaseOrigin> lease_origins_;
   /// The sequence of the last fence that was decided while the host could have been silent.
   std::map<HostBlockKey, std::uint64_t> justified_fences_;

@@ -330,6 +330,46 @@ TEST_F(DrainedFloorTest, FloorStaysActiveUntilTheOtherAddressHasRoom) {
   }
 }
 
+TEST_F(VmLeaseTest, DrainRecallsACrawlerForSlicesThatTheOtherAddressMustReplace) {
+  constexpr Ipv4Address kDrainedAddress(203, 0, 113, 4);
+  use_small_pool();
+  proto::ApplyRequest request;
+  proto::Gateway& gateway = *request.add_gateways() = *manifest.gateways().rbegin();
+  gateway.set_min_ports_per_vm(256);
+  ASSERT_TRUE(apply_request(request).has_value());
+  add_vms(99);
+  request_blocks();
+  request_blocks({100});
+  gateway.add_addresses(kDrainedAddress.get_value());
+  ASSERT_TRUE(apply_request(request).has_value());
+  add_vms(100);
+  request_blocks();
+  const auto count_drained_vms = [&] {
+    int vm_count = 0;
+    for (int vm_index = 0; vm_index < 200; ++vm_index) {
+      const std::vector<proto::Lease> leases = list_active_leases(vm_index);
+      EXPECT_FALSE(leases.empty()) << vm_index;
+      vm_count += !leases.empty() && leases.back().address() == kDrainedAddress.get_value();
+    }
+    return vm_count;
+  };
+  ASSERT_GE(count_drained_vms(), 100);
+
+  agents[0].report.clear_demands();
+  request.Clear();
+  request.add_address_drains()->set_address(kDrainedAddress.get_value());
+  request.mutable_address_drains(0)->set_deadline_unix_ms(kNoDrainDeadline);
+  ASSERT_TRUE(apply_request(request).has_value());
+  run_for(150ms);
+  EXPECT_GE(count_drained_vms(), 100);
+
+  for (int round = 0; round < 3; ++round) {
+    follow_recalls();
+  }
+  request_blocks();
+  EXPECT_EQ(count_drained_vms(), 0);
+}
+
 TEST_F(DrainedFloorTest, FloorDrainsAtOnceIfTheOtherAddressHasRoom) {
   start_drain();
   EXPECT_TRUE(list_active_leases(0).empty());

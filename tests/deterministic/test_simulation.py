@@ -34,7 +34,7 @@ MUTATIONS = {
     "zone_permit": ("unfenced_border", [
         ("src/border/replication/permit.cpp", r"count_skippable_borders\(membership\)",
          "membership.members_size() / 3")]),
-    "takeover_guest": ("early_grant|early_reuse|misdelivered", [
+    "takeover_guest": ("foreign_takeover", [
         ("src/state/resources/attachment_planner.cpp", r" && current\.interface\(\) == vm\.interface\(\)", "")]),
     "takeover_probation": ("early_grant", [
         ("src/state/lease_map.cpp", r"if \(terms\.former_owners\)", "if (false)")]),
@@ -93,7 +93,7 @@ MIGRATION_MUTATIONS = {
         ("src/agent/migration/relayed_flows.cpp", r"translator_\.hold_stream\(.*\);", "")]),
     "failed_move_wait": ("lost_long_hold", [
         ("src/controller/fencing/revoker.cpp", r"state\.awaits_long_holds\(key\)", "false")]),
-    "sealed_block": ("misdelivered|early_reuse|early_grant", [
+    "sealed_block": ("freed_sealed_block|misdelivered|early_reuse|early_grant", [
         ("src/agent/migration/migrator.cpp", r"lease\.set_needs_revocation\(.*\);", "")]),
 }
 # Another safeguard masks each of these in the simulation. Name: (GoogleTest program, test, edit as above).

@@ -13,6 +13,6 @@ they include slices for VMs that keep whole blocks, so the drain of a busy gatew
 
 **Cost.** In such a pool, new flows inside a floor still use the draining address, so the drain takes longer, and its deadline resets them too.
 
-**Limits.** [N234](N234-drain-refuses-sliced-floors.md) is open for gateways with slices.
+**Limits.** Gateways with slices needed [N234](N234-drain-refuses-sliced-floors.md) too.
 
 **Tests.** `DrainedFloorTest`.

@@ -104,6 +104,7 @@ class Translator {
   Vm* find_vm(VmIndex vm_index) const { return vms_.find_vm(vm_index); }
   const Lease* find_lease(LeaseId lease_id) const { return leases_.find_lease(lease_id); }
   LeaseTable& get_leases() { return leases_; }
+  const LeaseTable& get_leases() const { return leases_; }
   const TranslatorOptions& get_options() const { return host_.options; }
   void advance_time(MonotonicTime current_time) { host_.advance_time(current_time); }
   /// Returns the latest time that a call has passed.

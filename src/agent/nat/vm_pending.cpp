@@ -93,7 +93,8 @@ std::optional<RefusalReason> Vm::find_refusal_reason(const PendingPacket& pendin
   if (ports_.get_open_count() < std::min(usable_count, get_block_limit())) {
     return std::nullopt;
   }
-  if (is_datagram && pool_status_.lacks_ready_blocks && ports_.get_probation_count() != 0) {
+  if (is_datagram && ports_.get_probation_count() != 0 &&
+      (pool_status_.lacks_ready_blocks || (usable_count == 0 && pool_status_.is_grant_denied))) {
     return RefusalReason::BlockProbation;
   }
   if (!host_.is_control_plane_reachable) {

@@ -77,10 +77,10 @@ bool is_pool_mostly_revoked(const controller::PoolStatus& pool) {
 }
 
 std::string describe_pool_remedy(const DiagnosisInput& input) {
-  if (is_pool_mostly_revoked(input.pool)) {
+  if (is_pool_mostly_revoked(input.pool) || lacks_usable_blocks(input.pool)) {
     return fmt::format(
         "{} revoked blocks become free after their fence and quarantine. Wait, and check `blocknat "
-        "status` for FenceBlocked.",
+        "status` for FenceBlocked and ZoneDown.",
         input.pool.revoked_blocks);
   }
   if (!input.gateway.address_pool().empty()) {

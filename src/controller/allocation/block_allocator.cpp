@@ -142,7 +142,7 @@ bool BlockAllocator::can_grant_slice() const {
   // A VM without a lease is light, whatever its host holds.
   const PoolStatus& status = pool_.get_status();
   return status.free_blocks != 0 &&
-         (pool_.get_hosts().at(host_id_).blocks.get_reserved_blocks() != 0 ||
+         (pool_.count_reserved_blocks(pool_.get_hosts().at(host_id_)) != 0 ||
           compute_light_excess(status) != 0);
 }
 

@@ -5,7 +5,8 @@
 namespace blocknat::controller {
 
 Pool::Pool(const proto::Gateway& gateway, const VmPlacement& placement)
-    : block_size_(gateway.block_size()) {
+    : block_size_(gateway.block_size()),
+      has_draining_address_(!gateway.draining_addresses().empty()) {
   for (const auto& [host_id, vm_ids] : placement) {
     distribution_.update_host(0, vm_ids.size());
   }
@@ -84,7 +85,7 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
   HostShare& holder = hosts_[host_id];
   holder.held_block_count += delta;
   Share& host = holder.blocks;
-  status_.reserved_blocks -= host.get_reserved_blocks();
+  count_reservation(holder, -1);
   count_excess(host, -1);
   if (owners.size() == 1) {
     VmShare& owner = vms_.try_emplace(owners.front(), VmShare{host_id}).first->second;
@@ -111,10 +112,24 @@ void Pool::count_blocks(HostId host_id, const LeaseOwners& owners, BlockState st
     }
   }
   count_excess(host, 1);
-  status_.reserved_blocks += host.get_reserved_blocks();
+  count_reservation(holder, 1);
   if (holder.vm_count == 0 && holder.held_block_count == 0) {
     hosts_.erase(host_id);
   }
+}
+
+std::uint32_t Pool::count_drained_slice_blocks(const HostShare& host) const {
+  if (!has_draining_address_ || host.slice_count == 1 || plan_.is_oversubscribed) {
+    return 0;
+  }
+  const std::uint32_t missing_count = host.count_missing_slice_blocks();
+  return missing_count -
+         std::min(missing_count, host.blocks.get_reserved_blocks() + host.blocks.revoked_blocks);
+}
+
+void Pool::count_reservation(const HostShare& host, int delta) {
+  status_.reserved_blocks += delta * count_reserved_blocks(host);
+  status_.floor_blocks += delta * count_drained_slice_blocks(host);
 }
 
 void Pool::count_vm(const VmShare& vm, int delta) {
@@ -128,10 +143,10 @@ void Pool::count_vm(const VmShare& vm, int delta) {
 std::uint32_t Pool::count_missing_floor_blocks() const {
   std::uint32_t block_count = 0;
   for (const auto& [host_id, host] : hosts_) {
-    const std::uint32_t reserved_count = host.blocks.get_reserved_blocks();
-    const std::uint32_t sliced_count =
-        (host.vm_count - host.leased_vm_count + host.slice_count - 1) / host.slice_count;
-    block_count += host.slice_count > 1 ? std::min(reserved_count, sliced_count) : reserved_count;
+    const std::uint32_t reserved_count = count_reserved_blocks(host);
+    block_count += host.slice_count > 1
+                       ? std::min(reserved_count, host.count_missing_slice_blocks())
+                       : reserved_count;
   }
   return block_count;
 }

@@ -19,6 +19,11 @@ struct VmShare {
 };
 
 struct HostShare {
+  /// Returns the sliced blocks that the VMs without a lease would fill.
+  std::uint32_t count_missing_slice_blocks() const {
+    return (vm_count - leased_vm_count + slice_count - 1) / slice_count;
+  }
+
   std::uint32_t vm_count = 0;
   /// The part of `vm_count` that has a slice.
   std::uint32_t sliced_vm_count = 0;
@@ -61,6 +66,10 @@ class Pool {
   const std::vector<Ipv4Address>& get_addresses() const { return addresses_; }
   /// Returns the reserved blocks, without those for slices of VMs that have a lease.
   std::uint32_t count_missing_floor_blocks() const;
+  /// Returns the free blocks that the pool reserves for the slices of `host`.
+  std::uint32_t count_reserved_blocks(const HostShare& host) const {
+    return host.blocks.get_reserved_blocks() + count_drained_slice_blocks(host);
+  }
   bool contains_address(Ipv4Address address) const;
   const auto& get_vms() const { return vms_; }
   const auto& get_hosts() const { return hosts_; }
@@ -71,6 +80,10 @@ class Pool {
  private:
   void add_floors(HostId host_id, std::span<const VmId> vm_ids);
   std::uint32_t count_floor_blocks(const HostShare& host) const;
+  /// Returns the blocks that the VMs of `host` need to leave a draining address, beyond its floor.
+  /// A drain can make the slices smaller, and the existing ones then cover that floor alone.
+  std::uint32_t count_drained_slice_blocks(const HostShare& host) const;
+  void count_reservation(const HostShare& host, int delta);
   /// Adds `delta` to the VM counts of the host of `vm` that include it.
   void count_vm(const VmShare& vm, int delta);
   void count_excess(const Share& share, int delta);
@@ -79,6 +92,7 @@ class Pool {
   VmDistribution distribution_;
   FloorPlan plan_;
   std::uint32_t block_size_ = 0;
+  bool has_draining_address_ = false;
   std::vector<Ipv4Address> addresses_;
   boost::unordered_flat_map<VmId, VmShare> vms_;
   boost::unordered_flat_map<HostId, HostShare> hosts_;

@@ -68,6 +68,12 @@ TEST_F(ProbationTest, OnlyTcpUsesTheBlockBeforeReuseDelay) {
   EXPECT_EQ(open_udp_flows(vm, 64).size(), 64U);
 }
 
+TEST_F(ProbationTest, FullPoolIsNotTheReasonWhileEveryBlockIsInProbation) {
+  deny_grants();
+  EXPECT_FALSE(send_datagram(vm, 1));
+  EXPECT_EQ(get_counters().refusals[RefusalReason::BlockProbation], 1U);
+}
+
 TEST_F(ProbationTest, RefusedUdpRequestsABoundedNumberOfBlocks) {
   set_pool_status({.lacks_ready_blocks = true});
   LeaseConfig next_lease = lease;

@@ -144,7 +144,6 @@ def test_vm_added_to_a_pool_whose_owners_all_have_flows_gets_a_slice(sliced_clus
         close_pairs(pairs)
 
 
-@mark_known_bug("N234", "a drain stops new flows on slices that the other addresses cannot replace")
 def test_slice_on_a_draining_address_takes_flows_while_the_other_address_is_full(sliced_cluster):
     gateway = declare_shop(min_ports_per_vm=256)
     sliced_cluster.apply_manifest(gateways=[gateway], vms=declare_leasing_vms(252))
