@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "apps/cli/command.h"
 #include "apps/cli/output.h"
 #include "apps/cli/paged_list.h"
@@ -94,15 +96,14 @@ const std::vector<Column>& get_columns(const std::string& collection) {
 
 Status check_filters(const ReadOptions& read, const std::string& collection) {
   static const std::map<std::string, std::set<std::string>> kCollectionsByFilter{
-      {"tenant", {"gateways", "vms"}},
-      {"gateway", {"leases", "vms"}},
-      {"host", {"leases", "vms"}},
-      {"address", {"leases"}}};
+      {"tenant", {"gateways", "vms"}}, {"gateway", {"leases", "vms"}},
+      {"host", {"leases", "vms"}},     {"address", {"leases"}},
+      {"guest_id", {"vms"}},           {"prefix", {"borders", "gateways", "hosts", "vms"}}};
   for (const auto& [filter, value] : read.filters) {
     const std::set<std::string>& collections = kCollectionsByFilter.at(filter);
     if (!value.empty() && (!read.name.empty() || !collections.contains(collection))) {
-      return make_error("--{} applies only to a list of {}", filter,
-                        fmt::join(collections, " or "));
+      return make_error("--{} applies only to a list of {}",
+                        boost::replace_all_copy(filter, "_", "-"), fmt::join(collections, " or "));
     }
   }
   return {};
@@ -135,6 +136,8 @@ std::shared_ptr<ReadOptions> add_read_options(CLI::App& command) {
   command.add_option("--gateway", read->filters["gateway"], "Only VMs or leases of this gateway");
   command.add_option("--host", read->filters["host"], "Only VMs or leases on this host");
   command.add_option("--address", read->filters["address"], "Only leases of this public address");
+  command.add_option("--guest-id", read->filters["guest_id"], "Only VMs with this guest_id");
+  command.add_option("--prefix", read->filters["prefix"], "Only names that start with this");
   return read;
 }
 

@@ -253,6 +253,44 @@ def test_hooks_keep_the_flows_through_a_live_migration(start_hypervisors, create
     wait_until(flow.passes_reply)
 
 
+@pytest.mark.parametrize("role", ["hypervisor", "orchestrator"])
+def test_vm_with_a_hosts_name_keeps_its_flows_through_two_migrations(start_hypervisors, create_guest, role):
+    def get_status():
+        return cluster.get_json("get", "vms", "web.host-0")["status"]
+
+    def is_allowed_after_event():
+        with open(source.directory / "events", "a") as events:
+            events.write("event 'migration-iteration' for domain 'web': iteration: '1'\n")
+        return get_status()["allows_migration"]
+
+    cluster, source, destination = start_hypervisors(role=role)
+    declare_vm(cluster, "web", "10.0.0.9", "port7")
+    guest = create_guest("web", "shop")
+    source.start_guest(guest, "vnet0")
+    flow = guest.assert_uses_own_gateway(cluster)
+
+    for device in "vnet1", "vnet2":
+        source_nics = dict(guest.nics)
+        (source.directory / "job").write_text("Operation: Outgoing migration")
+        wait_until(is_allowed_after_event)
+        run_ip_commands(cluster, destination.host_name, f"link add {device} up type veth peer name {device} "
+                                                        f"address {MAC_ADDRESS} netns {guest.namespace.path}")
+        guest.nics[MAC_ADDRESS] = device
+        destination.set_state(guest, "paused (migrating)")
+        destination.run_hook(guest, "started")
+        wait_until(lambda: [move["phase"] for move in get_status()["moves"]] == ["announced"])
+        source.destroy_guest(guest, source_nics)
+        (source.directory / "job").unlink()
+        source.run_hook(guest, "release")
+        guest.configure_nic(device)
+        destination.set_state(guest, "running (migrated)")
+
+        wait_until(lambda: not (status := get_status())["moves"] and not status["allows_migration"])
+        assert get_hosts(cluster) == {"web": "host-0", "web.host-0": destination.host_name}
+        wait_until(flow.passes_reply)
+        source, destination = destination, source
+
+
 def test_bridge_floods_no_packet_of_a_migrated_guest_before_its_declaration(start_hypervisors, create_guest):
     cluster, hypervisor, _ = start_hypervisors()
     guest, neighbor = create_guest("web", "shop"), create_guest("db", "lab")

@@ -11,10 +11,15 @@ GUEST_ID_RETRY_INTERVAL_SECONDS = 600
 NAME_RELEASE_TIMEOUT_SECONDS = 5
 
 
+def get_name_prefix(domain_name: str, label: str) -> str:
+    """Returns the start of every name that any host tries for a domain."""
+    return make_vm_name(domain_name)[:MAX_NAME_LENGTH - len(label) - 1]
+
+
 def list_vm_names(domain_name: str, host_name: str, label: str) -> list[str]:
     """Returns the names that a host tries for a domain, in order."""
     name = make_vm_name(domain_name)
-    names = [name, f"{name}.{host_name}", f"{name[:MAX_NAME_LENGTH - len(label) - 1]}.{label}"]
+    names = [name, f"{name}.{host_name}", f"{get_name_prefix(domain_name, label)}.{label}"]
     return [candidate for candidate in names if len(candidate) <= MAX_NAME_LENGTH]
 
 
@@ -58,9 +63,14 @@ class Declarations:
 
     def claim_vm(self, command: str, guest: Guest) -> bool:
         """Announces or completes the migration of `guest` to this host. Returns False without its source's consent."""
-        return any(self.api.run_migration_step(command, name, host=self.host_name, interface=guest.label,
-                                               guest_id=guest.label)
-                   for name in list_vm_names(guest.name, self.host_name, guest.label))
+        try:
+            vms, _ = self.api.list_vms(guest_id=guest.label, prefix=get_name_prefix(guest.name, guest.label))
+        except CommandError as error:
+            if "unknown query parameter" not in str(error):  # A controller of release 0.2.0 has no migration.
+                raise
+            return False
+        return any(self.api.run_migration_step(command, vm["name"], host=self.host_name, interface=guest.label,
+                                               guest_id=guest.label) for vm in vms)
 
     def create_vm(self, guest: Guest) -> None:
         """Uses the domain's name, or NAME.HOST if another VM has that."""

@@ -7,7 +7,7 @@ libvirt's events and allows it. The destination's announces it, and completes it
 import time
 
 from blocknat_connector.api import Resource
-from blocknat_connector.libvirt.declarations import Declarations, list_vm_names
+from blocknat_connector.libvirt.declarations import Declarations
 from blocknat_connector.libvirt.guests import LABEL_PREFIX, Guest
 from blocknat_connector.libvirt.virsh import TRANSITIONAL_STATES, is_staying
 
@@ -23,15 +23,18 @@ class Migrations:
         # The domains whose memory libvirt has been copying, and by VM name, when a guest was found gone.
         self.departing_domains: set[str] = set()
         self.departure_times: dict[str, float] = {}
+        # By label. A VM's name does not tell its domain, because another host may have chosen it.
+        self.domain_names: dict[str, str] = {}
         self.announced_labels: set[str] = set()
         self.is_pending = False
 
     def list_domains(self, vm: Resource) -> set[str]:
-        return {domain for domain in self.departing_domains
-                if vm["name"] in list_vm_names(domain, vm["host"], vm["interface"])}
+        return self.departing_domains & {self.domain_names.get(vm["interface"], "")}
 
     def start_scan(self, guests: list[Guest], declared: list[Resource]) -> None:
         self.is_pending = False
+        self.domain_names = {vm["interface"]: self.domain_names[vm["interface"]] for vm in declared
+                             if vm["interface"] in self.domain_names} | {guest.label: guest.name for guest in guests}
         self.departing_domains = {domain for vm in declared for domain in self.list_domains(vm)}
         self.announced_labels &= {guest.label for guest in guests if guest.state in TRANSITIONAL_STATES}
         self.departure_times = {vm["name"]: self.departure_times[vm["name"]] for vm in declared
