@@ -42,6 +42,7 @@ paths:
           in: query
           description: Also delete every resource that the manifest does not declare.
           schema: {type: boolean}
+        - {name: tenant, in: query, description: "Limits `prune` to this tenant's gateways and VMs.", schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Manifest'}}}
@@ -68,6 +69,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchSettings
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
       responses:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
@@ -105,6 +118,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Border'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchBorder
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
       responses:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
@@ -155,6 +180,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Host'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchHost
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
       responses:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
@@ -210,6 +247,18 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchGateway
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: deleteGateway
       summary: Delete a gateway if it exists
@@ -231,6 +280,7 @@ paths:
         - $ref: '#/components/parameters/tenant'
         - $ref: '#/components/parameters/gateway'
         - $ref: '#/components/parameters/host'
+        - {name: guest_id, in: query, description: "A hypervisor also gets another host's VM that allows migration.", schema: {type: string}}
         - $ref: '#/components/parameters/prefix'
         - $ref: '#/components/parameters/limit'
         - $ref: '#/components/parameters/page_token'
@@ -259,6 +309,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Vm'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchVm
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
       responses:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
@@ -313,6 +375,18 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchTenant
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: deleteTenant
       summary: Delete a tenant if it exists
@@ -363,6 +437,18 @@ paths:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
         default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchVmLimit
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
     delete:
       operationId: deleteVmLimit
       summary: Delete a VM limit if it exists
@@ -409,6 +495,18 @@ paths:
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AddressPool'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Changed'}
+        '202': {$ref: '#/components/responses/WaitTimedOut'}
+        default: {$ref: '#/components/responses/Error'}
+    patch:
+      operationId: patchAddressPool
+      summary: Change some keys
+      parameters:
+        - $ref: '#/components/parameters/dry_run'
+        - $ref: '#/components/parameters/confirm'
+        - $ref: '#/components/parameters/wait'
+      requestBody: {$ref: '#/components/requestBodies/MergePatch'}
       responses:
         '200': {$ref: '#/components/responses/Changed'}
         '202': {$ref: '#/components/responses/WaitTimedOut'}
@@ -1073,6 +1171,11 @@ components:
       description: Only this VM.
       schema: {$ref: '#/components/schemas/Name'}
 
+  requestBodies:
+    MergePatch:
+      required: true
+      description: RFC 7396, with the keys of the resource's `put`, and at most 64 KiB.
+      content: {application/merge-patch+json: {schema: {type: object}}}
   responses:
     Changed:
       description: The change is committed, or was already in effect, or this was a dry run.
@@ -1725,7 +1828,7 @@ components:
         uid: {type: integer}
         generation: {type: integer}
         action: {enum: [created, updated, deleted]}
-        fields: {type: object, description: 'In a dry run or in /v1/changes, `from` and `to` of each updated field.'}
+        fields: {type: object, description: '`from` and `to` of each updated field. A commit may omit it.'}
         actor: {type: string, description: 'With the following fields, only in /v1/changes.'}
         id: {type: string, description: Shared by the changes of one request.}
         old: {type: object, description: The resource before an update or a deletion.}

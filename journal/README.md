@@ -90,6 +90,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [Status and diagnosis](decisions/truthful-status.md): what `status`, `diagnose` and `apply` may claim.
 - [Enrollment](decisions/enrollment.md): certificates and revocations work without a store quorum.
 - [Authority rotation](decisions/authority-rotation.md): both authorities are replaced without ending a flow.
+- [Partial updates](decisions/partial-updates.md): a controller reads, merges, and writes with preconditions.
 - [Scoped roles](decisions/scoped-roles.md): a certificate limited to one host or tenant.
 
 ### Structure and tests

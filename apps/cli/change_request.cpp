@@ -22,20 +22,40 @@ bool prompt_for_confirmation(const std::string& message) {
   return answer == "y" || answer == "Y" || answer == "yes";
 }
 
-void print_changes(const json::value& result, bool is_dry_run) {
+/// Returns a line for each changed key that the manifest resets, or with `has_all_fields` for each.
+std::string describe_fields(const json::value& change, const ChangeRequest& request,
+                            bool has_all_fields) {
+  std::string lines;
+  const json::value* fields = change.as_object().if_contains("fields");
+  if (fields == nullptr) {
+    return lines;
+  }
+  const std::string name = format_field(change, "/name");
+  for (const auto& field : fields->as_object()) {
+    const bool is_reset = request.declared_keys &&
+                          request.declared_keys->is_omitted(format_field(change, "/kind"),
+                                                            name == "-" ? "" : name, field.key());
+    if (is_reset || has_all_fields) {
+      lines +=
+          fmt::format("  {}: {} -> {}{}\n", field.key_c_str(), format_field(field.value(), "/from"),
+                      format_field(field.value(), "/to"), is_reset ? " (reset)" : "");
+    }
+  }
+  return lines;
+}
+
+void print_changes(const json::value& result, const ChangeRequest& request, bool is_dry_run) {
   constexpr std::size_t kMaxPrintedChanges = 100;
   const json::array& changes = result.at("changes").as_array();
-  const std::size_t printed_count =
-      is_dry_run ? changes.size() : std::min(changes.size(), kMaxPrintedChanges);
-  for (const json::value& change : std::span(changes.data(), printed_count)) {
-    const std::string name = format_field(change, "/name");
-    fmt::print("{}{} {}\n", format_field(change, "/kind"), name == "-" ? "" : "/" + name,
-               format_field(change, "/action"));
-    if (const json::value* fields = change.as_object().if_contains("fields")) {
-      for (const auto& field : fields->as_object()) {
-        fmt::print("  {}: {} -> {}\n", field.key_c_str(), format_field(field.value(), "/from"),
-                   format_field(field.value(), "/to"));
-      }
+  std::size_t printed_count = 0;
+  for (const json::value& change : changes) {
+    const std::string fields =
+        describe_fields(change, request, is_dry_run || request.prints_all_fields);
+    if (is_dry_run || printed_count < kMaxPrintedChanges || !fields.empty()) {
+      const std::string name = format_field(change, "/name");
+      fmt::print("{}{} {}\n{}", format_field(change, "/kind"), name == "-" ? "" : "/" + name,
+                 format_field(change, "/action"), fields);
+      ++printed_count;
     }
   }
   if (printed_count < changes.size()) {
@@ -105,15 +125,14 @@ Status submit_change(api::ApiClient& client, ChangeRequest request, const Change
                      const GlobalOptions& options) {
   BLOCKNAT_ASSIGN_OR_RETURN(timeout, parse_duration(change.timeout));
   request.parameters["wait"] = change.wait ? change.timeout : "";
-  const auto locate_error = request.locate_error;
-  auto response = send_confirmed_request(client, std::move(request), change, timeout);
-  if (response && locate_error && format_field(response->body, "/error/resource") != "-") {
-    return make_error("{}: {}", locate_error(response->body.at("error")),
+  auto response = send_confirmed_request(client, request, change, timeout);
+  if (response && request.locate_error && format_field(response->body, "/error/resource") != "-") {
+    return make_error("{}: {}", request.locate_error(response->body.at("error")),
                       format_field(response->body, "/error/message"));
   }
   BLOCKNAT_ASSIGN_OR_RETURN(result, api::take_body(std::move(response)));
   print_response(options, result,
-                 [&](const json::value& body) { print_changes(body, change.dry_run); });
+                 [&](const json::value& body) { print_changes(body, request, change.dry_run); });
   if (format_field(result, "/synchronized") == "no") {
     return make_error("the change is committed, but after {} these nodes have not applied it: {}",
                       change.timeout, format_field(result, "/pending_nodes"));

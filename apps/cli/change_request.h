@@ -2,9 +2,11 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "apps/cli/command.h"
+#include "apps/cli/declared_keys.h"
 
 namespace blocknat::cli {
 
@@ -23,6 +25,10 @@ struct ChangeRequest {
   std::string body;
   /// Optional. Returns the source location to print before the server's `error`.
   std::function<std::string(const boost::json::value& error)> locate_error;
+  /// Of a manifest. The keys that it resets are printed.
+  std::optional<DeclaredKeys> declared_keys;
+  /// Prints every changed key, as a dry run does.
+  bool prints_all_fields = false;
 };
 
 std::shared_ptr<ChangeOptions> add_change_options(CLI::App& command);

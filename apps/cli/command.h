@@ -50,6 +50,7 @@ void set_query_action(CLI::App& command, const GlobalOptions& options,
 // Command groups, one per source file. main.cpp calls each of them.
 void add_resource_commands(CLI::App& app, const GlobalOptions& options);
 void add_change_commands(CLI::App& app, const GlobalOptions& options);
+void add_patch_command(CLI::App& app, const GlobalOptions& options);
 void add_status_commands(CLI::App& app, const GlobalOptions& options);
 void add_maintenance_commands(CLI::App& app, const GlobalOptions& options);
 void add_attach_command(CLI::App& app, const GlobalOptions& options);

@@ -39,6 +39,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_commands(app, options);
   add_resource_commands(app, options);
   add_change_commands(app, options);
+  add_patch_command(app, options);
   add_maintenance_commands(app, options);
   add_attach_command(app, options);
   add_reload_command(app, options);

@@ -34,6 +34,7 @@ void add_apply_command(CLI::App& app, const GlobalOptions& options) {
   struct ApplyOptions {
     std::string path;
     bool prune = false;
+    std::string tenant;
   };
   auto apply = std::make_shared<ApplyOptions>();
   CLI::App& command =
@@ -41,8 +42,10 @@ void add_apply_command(CLI::App& app, const GlobalOptions& options) {
   command.add_option("-f,--file", apply->path, "YAML or JSON manifest, or - for standard input")
       ->type_name("FILE")
       ->required();
-  command.add_flag("--prune", apply->prune,
-                   "Delete every resource that the manifest does not declare");
+  CLI::Option* prune = command.add_flag("--prune", apply->prune,
+                                        "Delete every resource that the manifest does not declare");
+  command.add_option("--tenant", apply->tenant, "Prune only this tenant's gateways and VMs")
+      ->needs(prune);
   set_api_action(
       command, options,
       [&options, apply, change = add_change_options(command)](api::ApiClient& client) -> Status {
@@ -51,6 +54,8 @@ void add_apply_command(CLI::App& app, const GlobalOptions& options) {
                                   config::decode_document(*document, config::decode_manifest));
         ChangeRequest request = make_apply_request(manifest);
         request.parameters["prune"] = apply->prune ? "true" : "";
+        request.parameters["tenant"] = apply->tenant;
+        request.declared_keys.emplace(*document);
         request.locate_error =
             std::bind_front(locate_declaration, apply->path, std::cref(*document));
         return submit_change(client, std::move(request), *change, options);

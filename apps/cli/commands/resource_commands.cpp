@@ -96,9 +96,12 @@ const std::vector<Column>& get_columns(const std::string& collection) {
 
 Status check_filters(const ReadOptions& read, const std::string& collection) {
   static const std::map<std::string, std::set<std::string>> kCollectionsByFilter{
-      {"tenant", {"gateways", "vms"}}, {"gateway", {"leases", "vms"}},
-      {"host", {"leases", "vms"}},     {"address", {"leases"}},
-      {"guest_id", {"vms"}},           {"prefix", {"borders", "gateways", "hosts", "vms"}}};
+      {"tenant", {"gateways", "vms"}},
+      {"gateway", {"leases", "vms"}},
+      {"host", {"leases", "vms"}},
+      {"address", {"leases"}},
+      {"guest_id", {"vms"}},
+      {"prefix", {"address_pools", "borders", "gateways", "hosts", "tenants", "vm_limits", "vms"}}};
   for (const auto& [filter, value] : read.filters) {
     const std::set<std::string>& collections = kCollectionsByFilter.at(filter);
     if (!value.empty() && (!read.name.empty() || !collections.contains(collection))) {

@@ -152,6 +152,33 @@ json::object encode_change(const proto::ResourceChange& change) {
   return object;
 }
 
+void add_committed_fields(const proto::ResourceChangeSet& change_set, const ResourceSet& previous,
+                          json::object& result) {
+  constexpr std::size_t kMaxDiffCount = 1000;
+  std::size_t update_count = 0;
+  std::size_t diff_count = 0;
+  for (int index = 0; index < change_set.changes_size(); ++index) {
+    const proto::ResourceChange& change = change_set.changes(index);
+    if (get_change_action(change) != "updated" || ++update_count > kMaxDiffCount) {
+      continue;
+    }
+    const proto::ResourceReference target = get_change_target(change);
+    const auto version = find_version(previous, target);
+    if (version && get_change_target(*version).uid() == target.uid() &&
+        get_change_target(*version).generation() + 1 == target.generation()) {
+      result.at("changes").at(index).as_object()["fields"] = diff_versions(*version, change);
+      ++diff_count;
+    }
+  }
+  if (diff_count < update_count) {
+    result.at("warnings")
+        .as_array()
+        .emplace_back(fmt::format(
+            "the keys of {} updates, which may be resets, are only in `blocknat changes`",
+            update_count - diff_count));
+  }
+}
+
 json::object encode_change_set(const proto::ResourceChangeSet& change_set,
                                std::size_t declared_count, const ResourceSet* previous) {
   json::array changes;

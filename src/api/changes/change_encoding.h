@@ -32,4 +32,9 @@ std::optional<proto::ResourceChange> find_version(const ResourceSet& resources,
 boost::json::object encode_change_set(const proto::ResourceChangeSet& change_set,
                                       std::size_t declared_count, const ResourceSet* previous);
 
+/// Adds `fields` to the first 1,000 updates in the `result` of a commit, where `previous` has the
+/// version that they replaced. Adds a warning about the others.
+void add_committed_fields(const proto::ResourceChangeSet& change_set, const ResourceSet& previous,
+                          boost::json::object& result);
+
 }  // namespace blocknat::api

@@ -72,6 +72,15 @@ bool only_creates_resources(const ResourceSet& resources, const proto::ApplyRequ
          are_new(request.vms(), resources.get_vms());
 }
 
+/// The frequent writes, which create, delete or migrate VMs, need no copy of the resources.
+bool may_replace_declarations(const ResourceSet& resources, const proto::ApplyRequest& request) {
+  const std::size_t vm_change_count = request.vms_size() + request.vm_migrations_size();
+  return count_declarations(request) > vm_change_count ||
+         std::ranges::any_of(request.vms(), [&](const proto::Vm& vm) {
+           return resources.get_vms().find_by_name(vm.name()) != nullptr;
+         });
+}
+
 ErrorCode get_error_code(proto::ApplyError::Code code) {
   switch (code) {
     case proto::ApplyError::INVALID:
@@ -272,6 +281,9 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
           {{"impact", *reason}, {"affected_flows", impact.flow_count}}));
     } else {
       declared_count_ = count_declarations(change_.request);
+      if (may_replace_declarations(context_.get_resources(), change_.request)) {
+        previous_resources_ = context_.get_resources();
+      }
       context_.control_plane.submit_apply(std::move(change_.request),
                                           bind_stage(&Operation::handle_commit), is_abandoned_);
     }
@@ -292,6 +304,9 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
     result_ = encode_change_set(outcome->changes, declared_count_, nullptr);
     result_["revision"] = encode_revision(revision_);
     result_["warnings"] = list_warnings(outcome->changes);
+    if (const auto previous = std::exchange(previous_resources_, std::nullopt)) {
+      add_committed_fields(outcome->changes, *previous, result_);
+    }
     if (change_.rollout) {
       commit_time_ = get_monotonic_time();
       poll_rollout();
@@ -348,6 +363,7 @@ class ChangeProcessor::Operation : public std::enable_shared_from_this<Operation
   int preview_count_ = 0;
   PreparedChange change_;
   std::size_t declared_count_ = 0;
+  std::optional<ResourceSet> previous_resources_;
   Revision revision_;
   MonotonicTime commit_time_;
   json::object result_;

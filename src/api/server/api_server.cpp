@@ -49,6 +49,7 @@ class HttpsApiServer final : public ApiServer, public controller::StateObserver 
     add_lease_routes(router_, context_);
     add_change_routes(router_, context_);
     add_zone_routes(router_, context_);
+    add_patch_routes(router_, context_);
     add_traffic_routes(router_, context_);
     add_reload_routes(router_, context_);
     add_history_routes(router_, context_, history_queries_);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/changes/change_processor.h"
+#include "api/server/partial_updates.h"
 #include "api/server/routes.h"
 #include "api/timestamp.h"
 #include "config/json_reader.h"
@@ -226,7 +227,16 @@ void add_change_routes(Router& router, ApiContext& context) {
     router.add_route(method, path, Access::ScopedWriter, handle_request,
                      std::move(parameter_names));
   };
-  add_route("POST", "/v1/apply", make_manifest_decoder, {"prune"});
+  const auto apply_manifest = [processor, &context](Request& request, const Responder& respond) {
+    Decoder decode = make_manifest_decoder(request);
+    if (request.parameters.contains("tenant")) {
+      start_tenant_prune(context, *processor, std::move(request), std::move(decode), respond);
+    } else {
+      processor->start_change(request, std::move(decode), respond);
+    }
+  };
+  router.add_route("POST", "/v1/apply", Access::ScopedWriter, apply_manifest,
+                   {"prune", "tenant", "dry_run", "confirm", "wait"});
   add_route("PUT", "/v1/settings",
             std::bind_front(make_put_decoder, proto::RESOURCE_KIND_SETTINGS));
   for (const proto::ResourceKind kind : kNamedKinds) {

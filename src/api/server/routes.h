@@ -12,6 +12,7 @@ void add_resource_routes(Router& router, ApiContext& context);
 void add_lease_routes(Router& router, ApiContext& context);
 void add_change_routes(Router& router, ApiContext& context);
 void add_zone_routes(Router& router, ApiContext& context);
+void add_patch_routes(Router& router, ApiContext& context);
 void add_traffic_routes(Router& router, ApiContext& context);
 void add_reload_routes(Router& router, ApiContext& context);
 void add_history_routes(Router& router, ApiContext& context, HistoryQueries& queries);

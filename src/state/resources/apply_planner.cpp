@@ -171,7 +171,9 @@ class Planner {
     if (const Status status = validate_resource(settings); !status) {
       return reject_request(ApplyError::INVALID, "settings: " + status.error().message);
     }
-    if (settings.generation() != 0 && settings.generation() != current.generation()) {
+    if (settings.generation() != 0 &&
+        settings.generation() !=
+            (current.generation() != 0 ? current.generation() : kUnchangedSettingsGeneration)) {
       return reject_request(ApplyError::PRECONDITION_FAILED,
                             fmt::format("settings: generation: expected {}, found {}",
                                         settings.generation(), current.generation()));

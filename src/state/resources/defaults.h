@@ -10,6 +10,9 @@ inline constexpr Ipv4Address kDefaultNextHop(169, 254, 1, 1);
 /// The longest time that a request and its reply together spend in overloaded daemons.
 inline constexpr Duration kMaxTransitTime = 4s;
 
+/// As a precondition, it requires settings that were never changed. Their generation, 0, is none.
+inline constexpr std::uint64_t kUnchangedSettingsGeneration = UINT64_MAX;
+
 /// Returns the region settings that apply until others are declared.
 proto::Settings make_default_settings();
 
