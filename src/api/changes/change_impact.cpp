@@ -3,6 +3,7 @@
 #include <set>
 
 #include "api/status/agent_queries.h"
+#include "base/hash.h"
 #include "io/clock.h"
 
 namespace blocknat::api {
@@ -13,34 +14,52 @@ using FlowQueries = std::map<HostId, proto::DiagnosticsRequest>;
 
 /// A change that ends at least this many live flows needs confirmation.
 constexpr std::uint64_t kConfirmationFlowCount = 1000;
+/// A region-wide rule concerns every host, and querying 10,000 stalls a controller for a second.
+constexpr std::size_t kRuleSampleHostCount = 256;
 constexpr const char* kNoBorderImpact =
     "the change would delete every border, which stops all traffic";
 
-std::set<HostId> list_gateway_hosts(const ResourceSet& resources, std::uint32_t gateway_uid) {
+/// Returns about one in `sampling_interval` of the hosts, and the same ones for each gateway.
+std::set<HostId> list_gateway_hosts(const ResourceSet& resources, std::uint32_t gateway_uid,
+                                    std::uint64_t sampling_interval = 1) {
   std::set<HostId> hosts;
   for (const proto::Vm* vm : resources.list_vms(resources.get_gateway_vm_uids(gateway_uid))) {
-    hosts.emplace(vm->host_uid());
+    if (mix_bits(vm->host_uid()) % sampling_interval == 0) {
+      hosts.emplace(vm->host_uid());
+    }
   }
   return hosts;
 }
 
-/// Returns a query for each host that may have a flow that `cuts` end.
-FlowQueries build_flow_queries(const ResourceSet& resources, const LeaseMap& leases,
-                               const FlowCuts& cuts) {
-  FlowQueries queries;
-  for (const proto::IdleFlowFilter& filter : cuts.idle_flows) {
-    for (const HostId host_id : list_gateway_hosts(resources, filter.gateway_id())) {
-      *queries[host_id].add_affected_idle_flows() = filter;
-    }
-  }
+std::uint64_t select_sampling_interval(const ResourceSet& resources, const FlowCuts& cuts) {
+  std::size_t vm_count = 0;
   for (const proto::Gateway& gateway : cuts.rule_gateways) {
-    for (const HostId host_id : list_gateway_hosts(resources, gateway.uid())) {
+    vm_count += resources.get_gateway_vm_uids(gateway.uid()).size();
+  }
+  return 1 + std::min(vm_count, resources.get_hosts().size()) / kRuleSampleHostCount;
+}
+
+void add_rule_queries(const ResourceSet& resources, const FlowCuts& cuts,
+                      std::uint64_t sampling_interval, FlowQueries& queries) {
+  for (const proto::Gateway& gateway : cuts.rule_gateways) {
+    for (const HostId host_id : list_gateway_hosts(resources, gateway.uid(), sampling_interval)) {
       proto::DiagnosticsRequest& query = queries[host_id];
       if (query.affected_rule_gateways().empty()) {
         query.mutable_affected_region_rules()->Add(cuts.region_rules.begin(),
                                                    cuts.region_rules.end());
       }
       *query.add_affected_rule_gateways() = gateway;
+    }
+  }
+}
+
+/// Returns a query for each host that may have a flow that `cuts` end, other than by a rule.
+FlowQueries build_flow_queries(const ResourceSet& resources, const LeaseMap& leases,
+                               const FlowCuts& cuts) {
+  FlowQueries queries;
+  for (const proto::IdleFlowFilter& filter : cuts.idle_flows) {
+    for (const HostId host_id : list_gateway_hosts(resources, filter.gateway_id())) {
+      *queries[host_id].add_affected_idle_flows() = filter;
     }
   }
   for (const FlowCuts::Attachment& attachment : cuts.ended_attachments) {
@@ -98,17 +117,8 @@ std::uint64_t estimate_live_flows(ApiContext& context) {
   return flow_count;
 }
 
-}  // namespace
-
-void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
-                          std::function<void(FlowImpact)> callback) {
-  if (cuts.deletes_every_border) {
-    callback(
-        {.flow_count = estimate_live_flows(context), .warnings = json::array(1, kNoBorderImpact)});
-    return;
-  }
-  const FlowQueries queries =
-      build_flow_queries(context.get_resources(), context.get_leases(), cuts);
+void run_flow_queries(ApiContext& context, const FlowQueries& queries,
+                      std::function<void(FlowImpact)> callback) {
   if (queries.empty()) {
     callback({});
     return;
@@ -124,6 +134,37 @@ void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
           impact.flow_count += estimate_affected_flows(context, host_id, queries.at(host_id));
         }
         callback(std::move(impact));
+      });
+}
+
+}  // namespace
+
+void count_affected_flows(ApiContext& context, const FlowCuts& cuts,
+                          std::function<void(FlowImpact)> callback) {
+  if (cuts.deletes_every_border) {
+    callback(
+        {.flow_count = estimate_live_flows(context), .warnings = json::array(1, kNoBorderImpact)});
+    return;
+  }
+  const ResourceSet& resources = context.get_resources();
+  FlowQueries queries = build_flow_queries(resources, context.get_leases(), cuts);
+  FlowQueries sample_queries;
+  const std::uint64_t interval = select_sampling_interval(resources, cuts);
+  add_rule_queries(resources, cuts, interval, interval == 1 ? queries : sample_queries);
+  if (interval == 1) {
+    run_flow_queries(context, queries, std::move(callback));
+    return;
+  }
+  run_flow_queries(
+      context, sample_queries, [&context, queries, interval, callback](const FlowImpact& sample) {
+        run_flow_queries(context, queries, [sample, interval, callback](FlowImpact impact) {
+          impact.flow_count += sample.flow_count * interval;
+          impact.warnings.insert(impact.warnings.end(), sample.warnings.begin(),
+                                 sample.warnings.end());
+          impact.warnings.emplace_back(fmt::format(
+              "the flows that the rules would end are estimated from one host in {}", interval));
+          callback(std::move(impact));
+        });
       });
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import re
 import socket
 import types
 
@@ -211,6 +212,20 @@ def test_vm_limit_outlasts_the_vms_declaration(cluster, guest):
     assert_diagnosis(cluster, guest.name, f"Raise max_flows on vm_limit {guest.guest_id}")
     cluster.run_cli("delete", "vm_limit", guest.guest_id, "--wait")
     assert len(open_guest_pairs(guest, 5)) == 5
+
+
+def test_preview_of_a_rule_queries_only_a_sample_of_a_large_region(create_cluster):
+    api = ApiSession(create_cluster().start("--controllers=1", "--borders=1", "--hosts=1"))
+    names = [f"idle-{index}" for index in range(1100)]
+    api.send_request("POST", "/v1/apply", {
+        "hosts": [{"name": name, "underlay": "10.9.9.9"} for name in names],
+        "vms": [{"name": name, "gateway": "shop", "host": name, "address": "10.0.0.9"} for name in names]})
+
+    silent_hosts, estimate = api.send_request(
+        "PUT", "/v1/settings?dry_run=true", {"denied_destinations": [{"ports": 25}]})["warnings"][-2:]
+
+    assert "estimated from one host in 5" in estimate
+    assert 150 < int(re.search(r"from (\d+) host", silent_hosts)[1]) < 300
 
 
 def test_restore_brings_back_the_backups_policy(create_cluster, tmp_path):
