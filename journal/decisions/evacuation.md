@@ -28,6 +28,11 @@ and a change of the leader loses nothing. A stored "zone is down" would have to 
 A zone whose hosts and borders are all silent keeps its leases whatever its size. Before, a zone of under 50 hosts with a third of the borders was revoked,
 and a larger one suspended the revocation of dead hosts everywhere.
 
+## Measurements
+
+On a busy machine, in the [partition test](../../tests/cluster/borders/test_zone_outages.py), all four VMs had TCP and DNS within 49 s of the partition. A tester, a model,
+saw 46 to 62 s in runs that included direct egress and failed migrations.
+
 ## Limits
 
 The floors of evacuated VMs are reserved at once, so they take the free blocks, and surviving VMs above their floors are recalled until the takeover.

@@ -101,7 +101,7 @@ class BorderTier {
     BorderCore& core = *border.core;
     core.get_shared_state().start_echo_round(10);
     for (int count = 0; count < border.answered_echo_count; ++count) {
-      core.get_shared_state().record_echo(HostId(1));
+      core.get_shared_state().record_echo(HostId(count + 1));
     }
     core.get_shared_state().finish_echo_round();
     if (border.reaches_witnesses) {

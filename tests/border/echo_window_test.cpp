@@ -12,10 +12,10 @@ class EchoWindowTest : public testing::Test {
  protected:
   std::uint32_t run_round(double reached_fraction) {
     window_.start_round(kEchoBurstSize + 1);
-    window_.record_answer();
+    window_.record_answer(HostId(kEchoBurstSize + 1));
     for (std::uint32_t index = 0; index < kEchoBurstSize; ++index) {
       if (random_.draw_bool(reached_fraction)) {
-        window_.record_answer();
+        window_.record_answer(HostId(index + 1));
       }
     }
     return window_.finish_round();
@@ -53,6 +53,17 @@ TEST_F(EchoWindowTest, SmallMajorityShowsAfterALongWindow) {
   count_majorities(0, 100);
   count_majorities(0.6, 32);
   EXPECT_GT(count_majorities(0.6, 100), 80);
+}
+
+TEST(SmallEchoWindowTest, LateAnswersOfAMinorityDoNotAddUpToAMajority) {
+  EchoWindow window;
+  for (const std::uint32_t answer_count : {3, 3, 3, 6, 6, 3}) {
+    window.start_round(7);
+    for (std::uint32_t index = 0; index < answer_count; ++index) {
+      window.record_answer(HostId(index % 3 + 1));
+    }
+    EXPECT_EQ(window.finish_round(), 42U);
+  }
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 **Cause.** A border estimated its reach from 51 echoes to random hosts. With a third of them reachable, about one estimate in fifty reached half, and
 the border announced itself for 200 ms. Tests had at most 16 hosts, which every round covers.
 
-**Fix.** Once a border has seen a minority for four rounds, it needs 75% of three rounds, or a majority of 32.
+**Fix.** Once a border has seen a minority for four rounds, it needs 75% of three rounds, or a majority of 32. A host then also counts only once in a round:
+late answers can turn three hosts of seven into a majority.
 
 **Test.** `EchoWindowTest.AThirdOfTheHostsNeverPassesForAMajority`.

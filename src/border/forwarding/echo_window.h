@@ -4,6 +4,9 @@
 #include <array>
 #include <cstdint>
 #include <span>
+#include <vector>
+
+#include "base/ids.h"
 
 namespace blocknat::border {
 
@@ -21,10 +24,20 @@ class EchoWindow {
   void start_round(std::uint32_t echo_count) {
     std::shift_right(rounds_.begin(), rounds_.end(), 1);
     rounds_.front() = {.echo_count = echo_count};
+    answered_hosts_.clear();
     minority_round_count_ = std::min(minority_round_count_ + 1, kLongRoundCount);
   }
 
-  void record_answer() { ++rounds_.front().answer_count; }
+  void record_answer(HostId host_id) {
+    // A late answer must not make one host of a minority count twice.
+    if (is_minority_) {
+      if (std::ranges::count(answered_hosts_, host_id) != 0) {
+        return;
+      }
+      answered_hosts_.push_back(host_id);
+    }
+    ++rounds_.front().answer_count;
+  }
 
   /// Call it before the next round starts. Returns the estimate in percent, or 0 without echoes.
   std::uint32_t finish_round() {
@@ -76,6 +89,8 @@ class EchoWindow {
   /// The rounds since the last majority, up to kLongRoundCount.
   std::size_t minority_round_count_ = 0;
   bool is_minority_ = true;
+  /// In the current round, while `is_minority_`.
+  std::vector<HostId> answered_hosts_;
 };
 
 }  // namespace blocknat::border

@@ -39,7 +39,7 @@ void SharedState::start_echo_round(std::uint32_t echo_count, bool is_kernel_roun
 void SharedState::record_echo(HostId host_id) {
   const std::scoped_lock lock(mutex_);
   // An agent without a kernel program answers a kernel round itself.
-  (is_kernel_round_ ? kernel_echo_window_ : echo_window_).record_answer();
+  (is_kernel_round_ ? kernel_echo_window_ : echo_window_).record_answer(host_id);
   observations_.last_echo_host_id = host_id;
 }
 
@@ -83,7 +83,7 @@ void SharedState::record_kernel_echo(HostId host_id) {
   if (kernel_echo_deadlines_.erase(host_id) != 0) {
     forwarding_hosts_.insert(host_id);
   } else {
-    kernel_echo_window_.record_answer();
+    kernel_echo_window_.record_answer(host_id);
   }
 }
 
