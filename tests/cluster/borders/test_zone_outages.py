@@ -69,6 +69,16 @@ class Region:
         result = self.cluster.run_cli("status", "-o", "json", check=False)
         return json.loads(result.stdout) if result.returncode == 0 else {}
 
+    def wait_for_address_probe(self):
+        """Lost probes mean nothing to a host until one has returned. It sends them through its own zone's border."""
+        def count_probes(zones, direction):
+            return sum(self.cluster.get_metric(f"border-{ZONES.index(zone)}", "blocknat_border_address_probes_total",
+                                               direction=direction) for zone in zones)
+
+        returned_count, sent_count = count_probes(ZONES, "returned"), count_probes(self.zone, "sent")
+        wait_until(lambda: count_probes(self.zone, "sent") > sent_count
+                   and count_probes(ZONES, "returned") > returned_count)
+
     def wait_for_outage(self):
         wait_until(lambda: [zone["name"] for zone in self.get_status().get("zones", []) if zone["down"]] == [self.zone],
                    timeout=60)
@@ -102,6 +112,7 @@ def test_vms_leave_a_partitioned_zone_without_an_operator_and_its_other_flows_co
     cluster, underlay = region.cluster, Underlay(region.cluster)
     matches = [match for node in region.list_nodes(region.zone)
                for match in underlay.build_matches(node, region.list_nodes(region.other_zones), "both")]
+    region.wait_for_address_probe()
     with underlay.drop_packets("zone", matches):
         region.wait_for_outage()
         region.assert_flows_continue(region.other_zones)
