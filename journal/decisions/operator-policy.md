@@ -15,8 +15,8 @@ hypervisor replaces or deletes at each restart of its guest. A region-wide rule 
 | **Resources of their own: `tenant` and `vm_limit`** | Scoped roles cannot write a new kind by default, and no declaration of a VM or gateway touches them. |
 
 A limit matches a name or a `guest_id`, because the hook renames a guest to `NAME.HOST`. Matching that suffix instead was
-rejected: it also names another tenant's guest with the same domain name. The price is a scan of all VMs for each
-change of a limit, which avoids an index that every VM change would maintain.
+rejected: it also names another tenant's guest with the same domain name. Wrong guess: a scan of all VMs for each change of
+a limit is cheap enough. It stalled a controller for 82 ms, so an index of 2,048 buckets now finds a `guest_id`.
 
 `tenant_rules` are per gateway, so they are a key of it. It is the only key that an omission keeps.
 
@@ -38,6 +38,24 @@ confirmation of a disruptive change, for which the agents evaluate the proposed 
 
 Wrong guess: a check in `Sweep::find_end_event` suffices. The sweep's short path skips steady records, so only imported
 flows ended. The tests with real sockets found that.
+
+## Cost at 10,000 hosts
+
+`control_plane_benchmark --duration 2 --interval 2 --rate 1000 --blocks-per-request 8 --hosts 10000 --leases 400000 --gateways 2500
+--borders 3 --threads 2 --no-restarts --commands`, with 200,000 VMs without a `guest_id`. The whole cluster shared three CPUs of a busy machine. Each run
+times three requests, and the versions did not alternate.
+
+| Request | Runs | Time | Longest stall of a controller |
+| --- | --- | --- | --- |
+| A region-wide rule, until every host has it | 3 | 1.0-2.3 s | 84-159 ms |
+| A tenant's ceiling, likewise | 3 | 42-270 ms | 15-51 ms |
+| A VM's limit, with the scan | 1 | 89-169 ms | 82 ms |
+| The same with the index | 2 | 14-52 ms | 11-36 ms |
+| A rule's preview, from every host | 1 | 1.6-2.6 s | 1,078 ms, and a takeover |
+| The same from a sample of 256 hosts | 1 | 0.76-0.78 s | 71 ms |
+
+The synthetic hosts answer no query, so 0.7 s of a preview is its timeout. A sample can miss a few hosts that have all the
+matching flows.
 
 ## Earlier agents
 

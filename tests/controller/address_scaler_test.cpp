@@ -93,6 +93,17 @@ TEST_F(AddressScalerTest, LoweredRangeDrainsWithoutWithdrawingALeaseAndGrowthCan
   EXPECT_EQ(get_gateway().draining_addresses_size(), 0);
 }
 
+TEST_F(AddressScalerTest, LoweredCountKeepsTheOldestAddressAlthoughItIsTheHighest) {
+  ASSERT_GT(kShopAddress, kPoolAddress);
+  for (const std::uint32_t count : {3, 1}) {
+    manifest.mutable_gateways(0)->set_min_address_count(count);
+    manifest.mutable_gateways(0)->set_max_address_count(count);
+    commit_request(manifest);
+    ASSERT_EQ(get_gateway().addresses_size(), count);
+  }
+  EXPECT_EQ(get_gateway().addresses(0), kShopAddress.get_value());
+}
+
 TEST_F(AddressScalerTest, ReplacesAnAddressThatAnOperatorDrains) {
   proto::ApplyRequest drain;
   drain.add_address_drains()->set_address(kShopAddress.get_value());

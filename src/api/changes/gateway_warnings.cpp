@@ -5,7 +5,9 @@
 #include "api/status/routing_summary.h"
 #include "api/status/service_alerts.h"
 #include "controller/allocation/floor_plan.h"
+#include "state/resources/address_pools.h"
 #include "state/resources/defaults.h"
+#include "state/resources/tenant_usage.h"
 
 namespace blocknat::api {
 namespace {
@@ -110,12 +112,37 @@ void append_floor_warning(const ProjectedGateway& projected, json::array& warnin
         "floor in force is {} ports per VM",
         gateway.name(), gateway.min_ports_per_vm(), projected.vms.get_vm_count(), floor_ports));
   }
-  if (plan.slice_count > 1 && plan.block_count == controller::count_declared_blocks(gateway)) {
+  if (plan.slice_count > 1 && plan.block_count != 0 &&
+      plan.block_count == controller::count_declared_blocks(gateway)) {
     warnings.emplace_back(
         fmt::format("gateway {}: slices fill all {} blocks, so a VM that joins a host, or replaces "
                     "another, may "
                     "get no port until an address is added",
                     gateway.name(), plan.block_count));
+  }
+}
+
+/// Returns whether the leader is about to replace a draining address.
+bool awaits_replacement(const ResourceSet& resources, const proto::Gateway& gateway) {
+  const proto::AddressPool* pool =
+      resources.get_address_pools().find_by_name(gateway.address_pool());
+  const auto rate_address = [&](Ipv4Address address) {
+    return resources.find_address_gateway(address.get_value()) == nullptr
+               ? AddressReadiness::Ready
+               : AddressReadiness::Unavailable;
+  };
+  return pool != nullptr && count_active_addresses(gateway) < gateway.min_address_count() &&
+         !select_pool_addresses(*pool, 1, rate_address).empty();
+}
+
+void append_drain_warnings(const proto::Gateway& gateway, json::array& warnings) {
+  for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
+    if (!gateway.address_pool().empty() && !drain.is_automatic()) {
+      warnings.emplace_back(
+          fmt::format("gateway {}: once {} has drained, an address pool that has it may give it to "
+                      "any gateway, also to this one",
+                      gateway.name(), to_string(Ipv4Address(drain.address()))));
+    }
   }
 }
 
@@ -157,7 +184,10 @@ json::array list_gateway_warnings(controller::ControlPlane& control_plane,
   json::array warnings;
   for (const auto& [gateway_uid, gateway] : project_gateways(control_plane, change_set)) {
     if (gateway.declaration != nullptr) {
-      append_floor_warning(gateway, warnings);
+      if (!awaits_replacement(state.get_resources(), *gateway.declaration)) {
+        append_floor_warning(gateway, warnings);
+      }
+      append_drain_warnings(*gateway.declaration, warnings);
       append_timeout_warnings(*gateway.declaration, warnings);
       append_address_warnings(state.get_leases(), *gateway.declaration, warnings);
       if (const auto addresses = prefixes.list_missing_addresses(*gateway.declaration);

@@ -178,14 +178,6 @@ void AddressScaler::grow_gateway(proto::Gateway gateway, std::uint32_t target_co
                      : readiness;
         });
     retry_time = addresses.size() < missing_count ? current_time + kRetryInterval : current_time;
-    auto& grown_addresses = *gateway.mutable_grown_addresses();
-    grown_addresses.erase(std::remove_if(grown_addresses.begin(), grown_addresses.end(),
-                                         [&](std::uint32_t address) {
-                                           return !std::ranges::binary_search(gateway.addresses(),
-                                                                              address);
-                                         }),
-                          grown_addresses.end());
-    grown_addresses.Add(addresses.begin(), addresses.end());
     add_gateway_addresses(gateway, addresses);
     added_addresses_.insert(addresses.begin(), addresses.end());
   }

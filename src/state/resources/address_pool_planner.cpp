@@ -185,11 +185,13 @@ PlanStatus keep_pool_addresses(proto::Gateway& gateway, const proto::Gateway* cu
   if (gateway.address_pool().empty()) {
     return {};
   }
-  const std::uint32_t listed_count = gateway.addresses_size();
+  const std::vector<std::uint32_t> listed_addresses(gateway.addresses().begin(),
+                                                    gateway.addresses().end());
+  const std::size_t listed_count = listed_addresses.size();
   if (current != nullptr) {
-    add_gateway_addresses(gateway,
-                          std::span(current->addresses().data(), current->addresses_size()));
+    *gateway.mutable_addresses() = current->addresses();
     *gateway.mutable_grown_addresses() = current->grown_addresses();
+    add_gateway_addresses(gateway, listed_addresses);
   }
   // The leader would drain an address that each repetition of the request adds again.
   const bool adds_address =

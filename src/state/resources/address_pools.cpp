@@ -70,9 +70,19 @@ void cancel_automatic_drains(proto::Gateway& gateway, std::uint32_t active_count
 
 void add_gateway_addresses(proto::Gateway& gateway, std::span<const std::uint32_t> addresses) {
   auto& all_addresses = *gateway.mutable_addresses();
-  all_addresses.Add(addresses.begin(), addresses.end());
-  std::sort(all_addresses.begin(), all_addresses.end());
-  all_addresses.erase(std::unique(all_addresses.begin(), all_addresses.end()), all_addresses.end());
+  auto& grown_addresses = *gateway.mutable_grown_addresses();
+  const auto is_absent = [&](std::uint32_t address) {
+    return !std::ranges::binary_search(all_addresses, address);
+  };
+  grown_addresses.erase(std::remove_if(grown_addresses.begin(), grown_addresses.end(), is_absent),
+                        grown_addresses.end());
+  for (const std::uint32_t address : addresses) {
+    if (is_absent(address)) {
+      grown_addresses.Add(address);
+      all_addresses.Add(address);
+      std::sort(all_addresses.begin(), all_addresses.end());
+    }
+  }
 }
 
 }  // namespace blocknat

@@ -40,7 +40,7 @@ std::vector<std::uint32_t> select_pool_addresses(const proto::AddressPool& pool,
 
 /// Cancels automatic drains until the gateway has `active_count` other addresses, or no such drain.
 void cancel_automatic_drains(proto::Gateway& gateway, std::uint32_t active_count);
-/// Keeps `addresses` sorted and unique.
+/// Adds those of `addresses` that the gateway lacks, and records their order in `grown_addresses`.
 void add_gateway_addresses(proto::Gateway& gateway, std::span<const std::uint32_t> addresses);
 
 }  // namespace blocknat

@@ -52,6 +52,9 @@ def test_gateway_grows_without_a_refusal_and_returns_the_address(create_cluster,
 
     assert_connected(first_pair)
     assert cluster.get_metric("controller-0", "blocknat_address_pool_free_addresses") == 1
+    drain_path = "/v1/addresses/203.0.113.8/drain?dry_run=true"
+    [warning] = [text for text in api.send_request("POST", drain_path)["warnings"] if "reuse_delay" not in text]
+    assert "may give it to any gateway" in warning
     orchestrator.send_request("PUT", "/v1/gateways/blog", {"address_pool": "public"})
     cluster.run_cli("apply", "--wait", "--yes", "-f", "-",
                     input=json.dumps({"vms": [{**region["vms"][0], "gateway": "blog"}]}))
