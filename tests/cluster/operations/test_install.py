@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import re
+import shutil
 import subprocess
 import time
 
@@ -48,6 +49,10 @@ def verify_installation(directory, runtime_prefix):
         subprocess.run([directory / "bin/blocknat-ovn", command, "--help"], check=True)
     subprocess.run(["bash", "-n", directory / "share/bash-completion/completions/blocknat"], check=True)
     subprocess.run(["bin/blocknat", "sim", "run", "share/blocknat/scenarios/smoke.yaml"], cwd=directory, check=True)
+    assert b"1.1.0" in subprocess.check_output([directory / "lib/cni/blocknat-cni"], input=b"{}",
+                                               env={"CNI_COMMAND": "VERSION"})
+    hook_copy = shutil.copy(directory / "share/blocknat/libvirt/blocknat_hook.py", directory / "hook")
+    assert subprocess.run([hook_copy], env={"PATH": directory / "bin"}, capture_output=True).stderr.startswith(b"usage")
 
 
 def test_cmake_installation_runs_a_scenario(tmp_path):
