@@ -1,5 +1,7 @@
 #include "api/changes/resource_patch.h"
 
+#include <functional>
+
 #include "config/json_reader.h"
 #include "config/manifest.h"
 #include "config/merge_patch.h"
@@ -10,6 +12,9 @@ namespace {
 
 namespace json = boost::json;
 
+/// More than any resource has. Each costs one decoding on the controller's main thread.
+constexpr int kMaxAbsentKeyCount = 64;
+
 Result<proto::ApplyRequest> decode_declaration(proto::ResourceKind kind, const std::string& name,
                                                const json::value& declaration) {
   BLOCKNAT_ASSIGN_OR_RETURN(document, config::convert_json(declaration));
@@ -18,15 +23,25 @@ Result<proto::ApplyRequest> decode_declaration(proto::ResourceKind kind, const s
   });
 }
 
-/// The merge drops the null of a misspelled key, which would leave the intended key in force.
-Status check_removed_keys(proto::ResourceKind kind, const std::string& name, json::object current,
-                          const json::object& patch) {
+/// The merge drops the null of a misspelled key, which would leave the intended key in force. So
+/// `check_keys` is called for each null or map of `patch` that `target` lacks, with that key added.
+Status check_removed_keys(json::object& target, const json::object& patch,
+                          const std::function<Status()>& check_keys) {
   for (const auto& [key, value] : patch) {
-    current.emplace(key, nullptr);
-  }
-  const auto decoded = decode_declaration(kind, name, current);
-  if (!decoded && decoded.error().message.find("unknown key") != std::string::npos) {
-    return tl::make_unexpected(decoded.error());
+    if (!value.is_null() && !value.is_object()) {
+      continue;
+    }
+    const auto [entry, is_new] = target.emplace(key, json::object());
+    if (is_new) {
+      BLOCKNAT_RETURN_IF_ERROR(check_keys());
+    }
+    if (value.is_object() && entry->value().is_object()) {
+      BLOCKNAT_RETURN_IF_ERROR(
+          check_removed_keys(entry->value().get_object(), value.get_object(), check_keys));
+    }
+    if (is_new) {
+      target.erase(key);
+    }
   }
   return {};
 }
@@ -37,7 +52,18 @@ Result<proto::ApplyRequest> decode_patched_resource(proto::ResourceKind kind,
                                                     const std::string& name, json::object current,
                                                     const json::object& patch) {
   current.erase("status");
-  BLOCKNAT_RETURN_IF_ERROR(check_removed_keys(kind, name, current, patch));
+  int absent_key_count = 0;
+  BLOCKNAT_RETURN_IF_ERROR(check_removed_keys(current, patch, [&]() -> Status {
+    if (++absent_key_count > kMaxAbsentKeyCount) {
+      return make_error("the patch removes more than {} keys that are not set", kMaxAbsentKeyCount);
+    }
+    const auto decoded = decode_declaration(kind, name, current);
+    // Any other error concerns the added key's value.
+    if (!decoded && decoded.error().message.find("unknown key") != std::string::npos) {
+      return tl::make_unexpected(decoded.error());
+    }
+    return {};
+  }));
   json::value declaration = current;
   config::apply_merge_patch(declaration, patch);
   for (const auto& [key, value] : current) {

@@ -104,12 +104,14 @@ def test_invalid_patch_names_its_cause_and_changes_nothing(admin):
     gateway = create_gateway(admin, "invalid", flow_log=True)
     for body, status, cause in [({"flow_logs": False}, 400, "unknown key"),
                                 ({"flow_logs": None}, 400, "unknown key"),
+                                ({"tenant_rules": {"denied_destination": None}}, 400, "unknown key"),
                                 ({"flow_log": False, "udp_timeout": "soon"}, 400, "udp_timeout"),
                                 ({"addresses": None}, 400, "addresses"),
                                 ({"name": "other"}, 400, "differs"),
                                 ({"tenant": "other"}, 409, "cannot change"),
                                 ({"flow_log": False, "generation": 2}, 412, "generation: expected 2, found 1"),
                                 ({"flow_log": False, "uid": 999}, 412, "uid: expected 999"),
+                                ({"status": dict.fromkeys(map(str, range(99)))}, 400, "more than 64 keys"),
                                 ("[]", 400, "JSON object"),
                                 ('{"flow_log": false, "flow_log": true}', 400, "duplicate key"),
                                 ("{" + " " * 70000 + "}", 400, "limit")]:
