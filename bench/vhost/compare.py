@@ -51,6 +51,8 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=6, help="the measured time of each run")
     options = parser.parse_args()
+    if options.threads > 1 and "OVS" in options.systems:
+        parser.error("OVS completes almost no connection with several queues; select other --systems")
     names = options.systems + ["reference"] * bool(options.reference_directory)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     table: dict[str, dict[str, list[float]]] = collections.defaultdict(lambda: collections.defaultdict(list))

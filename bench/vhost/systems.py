@@ -10,7 +10,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from bench.nftables.generator import read_cpu_seconds
+import psutil
+
 from bench.nftables.testbed import BINARY_DIRECTORY, Testbed
 
 GUEST_COUNT = 20
@@ -68,7 +69,8 @@ class System:
         return dict(json.loads(self.load.stdout.readline()))
 
     def read_cpu_seconds(self) -> float:
-        return read_cpu_seconds([task for pid in self.process_ids for task in Path(f"/proc/{pid}/task").iterdir()])
+        """Includes the threads that have ended."""
+        return sum(sum(psutil.Process(process_id).cpu_times()[:2]) for process_id in self.process_ids)
 
     def start_plain_forwarder(self) -> None:
         self.start_load()
@@ -126,8 +128,7 @@ class System:
         self.start_process("ovsdb-server", database, "--remote=punix:db.sock", "-vconsole:err", env=environment)
         wait_until((self.directory / "db.sock").exists, "ovsdb-server")
         # The exact-match cache only slows short connections down.
-        cpu_mask = sum(1 << cpu for cpu in self.packet_cpus)
-        settings = ["dpdk-init=true", f"pmd-cpu-mask={cpu_mask:#x}", "emc-insert-inv-prob=0",
+        settings = ["dpdk-init=true", f"pmd-cpu-mask={1 << self.packet_cpus[0]:#x}", "emc-insert-inv-prob=0",
                     'dpdk-extra="--no-huge -m 1536 --legacy-mem --no-pci --no-shconf --no-telemetry"',
                     "n-revalidator-threads=1", "n-handler-threads=1"]
         run_tool("ovs-vsctl", "--no-wait", "init", "--", "set", "Open_vSwitch", ".",
