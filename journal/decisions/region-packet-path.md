@@ -56,3 +56,18 @@ with the border there too. Nine tenths are done after 6 s. The rest are servers 
 
 Dropping a sixteenth instead of three quarters of a congested queue of merged segments gave 11 to 55 s, since the queue then expired instead. It was not kept. A longer
 expiry might end the loss, but that limit protects P1.
+
+A later profile found a second cause, in the benchmark. A daemon's write to a veth ran the TCP stacks of both endpoints on its own thread, two thirds of its time.
+Once the flows are slow, BBR sends two segments at a time, each pair costs a whole round through that thread, and so they stay slow. With RPS on both endpoints, the
+agent alone in user space went from over 25 s to 4.1 s. The benchmark now sets it. The border's gap is real, and no queue policy closed it. Single runs with RPS on a busy machine:
+
+| The border's TUN queue | Duration, s | Retransmitted |
+| --- | --- | --- |
+| As it is | 18 to over 25 | 15-18% |
+| No shedding, only the expiry | Over 16 | 17% |
+| Also large batches, sorted by flow so that they merge | Over 16 | 14% |
+| No shedding and no expiry, tail drop at 1,024 or 3,000 frames | Over 16 | 17%, 14% |
+| The same at 8,192 frames, an estimated 0.5 s | 6.7 | 6% |
+
+A thousand BBR senders keep more in flight than one worker forwards within the 250 ms that P1 allows, and a loss shrinks their frames, which lowers the worker's rate further.
+A fair queue in user space with exact ages was therefore not built. Four workers on each side took 24 s or more. CUBIC could not be selected on this machine.

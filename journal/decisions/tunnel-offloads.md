@@ -54,7 +54,8 @@ After 50 ms without a clearing, replies bypass the pair, with or without an agen
 
 **The download still misses VXLAN's rate.** The receive thread takes 1,350 ns per segment against 600: about 300 for the program, 100 for the decapsulation, and 320 for the
 veth and the second pass through GRO. Merging before the translation would save an estimated 220 ns and reach 0.83 times VXLAN, but a merged packet that needs the agent would have to
-be encapsulated again. A VXLAN socket cannot merge our frames, because its inner packet starts at 2 modulo 4 bytes and Geneve's at 0.
+be encapsulated again. In a later profile the receive thread had twice VXLAN's samples, and the programs
+a fifth of them, so even free programs would miss the target. A VXLAN socket cannot merge our frames, because its inner packet starts at 2 modulo 4 bytes and Geneve's at 0.
 
 ## Port 6081
 

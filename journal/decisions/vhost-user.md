@@ -65,6 +65,32 @@ That agent had no underlay until it had opened the uplink's TAP, under the RTNL 
 profile is flat: 47% is the rings, `net_vhost` and copies, 11% opening flows, 9% TLB misses in the BPF arrays, which have 4 KiB pages,
 and 3% atomic operations.
 
+## A second pass on speed
+
+`bench/vhost/run` charges the packet thread and the agent. Runs of one build differ by 15%, so the builds below ran side by side, in 25 to 40 alternating slices of
+150 ms on a busy machine. The quartiles of a slice's ratio still lie about 8% from its median, or more, so only the first row is certain.
+
+| Change | Its own gain | Kept |
+| --- | --- | --- |
+| A loss of replies no longer sends TCP records through the sweep's full visit | The agent: 1,270 to 850 ns per connection | Yes |
+| `prefetchw` for the guests' buffers, the used rings and the flow records | The thread: 3% | Yes |
+| Inlining the flow code, as in the Translator's short path | 3% | No |
+| Bursts of 64 instead of 32 | 2% | No: some DPDK drivers return at most 32 |
+| Comparing 16 tags at once in shared tables too | 2% | No: it would read racing words without an atomic load |
+| Passing records in `TIME_WAIT` through the sweep's filter | None. The guess was wrong: this load closes from the client. | No |
+
+A virtual uplink reports each backlog as a loss, and any saturated host has real ones, so sweeps doubled in cost just when the CPU was short.
+
+**Roofline.** The rings alone take 1.0 µs per connection. The thread adds about 2 µs, of which the largest part waits for page walks: a SYN touches four pages of a
+table, and a BPF array cannot have huge pages. The agent adds 0.9 µs for eight visits and the erasure of each record. Three times Open vSwitch and twice VPP
+both allow 3.2 µs, so they need expiry without sweeps, or tables that the kernel programs do not share.
+
+**Four threads** reach 2.7 times the rate of one. The profile shows no lock. Each record crosses between two CPUs, because the NIC's hash ignores
+the guest's thread, and the counter of the first-packet ring takes 3%. The forwarder without NAT scales worse, so the load generator may limit both. Open vSwitch completed
+450 connections a second with four queues, for a reason that was not found, and the benchmark now refuses that combination.
+
+**VPP** was commit c1ee0f37, built outside the project with GCC for the native CPU: NAT44-ED with one worker, 4 KiB pages and a transitory timeout of 3 s, between the same rings.
+
 ## What remains
 
 - Runs on a physical NIC, in zero-copy mode, with a Linux guest under KVM, and under systemd.
