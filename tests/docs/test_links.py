@@ -5,7 +5,7 @@ import urllib.parse
 
 from repository import REPOSITORY_DIRECTORY
 
-MARKDOWN_DIRECTORIES = ["bench", "deploy", "docs", "journal", "models", "src", "tests"]
+MARKDOWN_DIRECTORIES = ["bench", "deploy", "docs", "journal", "models", "sim", "src", "tests"]
 MARKDOWN_PATTERNS = ["*.md", *(f"{name}/**/*.md" for name in MARKDOWN_DIRECTORIES)]
 
 
