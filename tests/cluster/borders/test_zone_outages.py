@@ -38,7 +38,7 @@ class Region:
         self.other_zones = ZONES.replace(self.zone, "")
         self.server = TcpServer(cluster)
         self.declare_evacuated_vms(self.zone * len(EVACUATED_VMS))
-        wait_until(lambda: self.get_status()["blocks"]["leased"] >= 56)
+        wait_until(lambda: self.count_blocks("leased") >= 56)
         self.pairs = {zone: self.server.open_pairs(f"resident-{zone}", 5) for zone in ZONES}
         assert all(self.pairs.values())
 
@@ -60,7 +60,7 @@ class Region:
         self.cluster.run_cli("apply", "-f", "-", "--yes", input=json.dumps(dict(vms=[
             self.make_vm(name, self.other_zones[index % 2], index + len(ZONES))
             for index, name in enumerate(EVACUATED_VMS)])))
-        wait_until(lambda: self.get_status()["blocks"]["free"] == 0 and self.get_status()["blocks"]["fencing"] == 32)
+        wait_until(lambda: self.count_blocks("free") == 0 and self.count_blocks("fencing") == 32)
         owners = {name for lease in self.cluster.get_json("get", "leases")["leases"]
                   if lease["state"] == "leased" for name in lease["vms"]}
         return sorted(set(EVACUATED_VMS) - owners)
@@ -68,6 +68,9 @@ class Region:
     def get_status(self):
         result = self.cluster.run_cli("status", "-o", "json", check=False)
         return json.loads(result.stdout) if result.returncode == 0 else {}
+
+    def count_blocks(self, state):
+        return wait_until(self.get_status)["blocks"][state]
 
     def wait_for_address_probe(self):
         """Lost probes mean nothing to a host until one has returned. It sends them through its own zone's border."""
@@ -100,7 +103,7 @@ class Region:
 
     def wait_for_return(self):
         wait_until(lambda: self.get_status().get("ready") and self.get_status().get("nodes_healthy"), timeout=60)
-        assert not any(zone["down"] for zone in self.get_status()["zones"])
+        assert not any(zone["down"] for zone in wait_until(self.get_status)["zones"])
 
 
 @pytest.fixture
@@ -143,7 +146,7 @@ def test_confirmation_of_a_dead_zone_serves_its_vms(region):
     assert f"zone {region.zone} is not down" in refusal.stderr
     cluster.run_cli("dev", "power-off", host)
     region.wait_for_outage()
-    assert "ZoneDown" in [alert["name"] for alert in region.get_status()["alerts"]]
+    assert "ZoneDown" in [alert["name"] for alert in wait_until(region.get_status)["alerts"]]
     unserved_vms = region.evacuate_vms()
     assert unserved_vms and not region.server.open_pairs(unserved_vms[0])
 
@@ -151,7 +154,7 @@ def test_confirmation_of_a_dead_zone_serves_its_vms(region):
     assert (preview["hosts"], preview["borders"], preview["blocks"], preview["vms"]) == (1, 1, 40, 1)
     assert "confirm it with --yes" in cluster.run_cli("zone", "confirm-down", region.zone, check=False).stderr
     cluster.run_cli("zone", "confirm-down", region.zone, "--yes")
-    assert region.get_status()["blocks"]["fencing"] == 0
+    assert region.count_blocks("fencing") == 0
     for vm_name in EVACUATED_VMS:
         region.wait_for_service(vm_name, timeout=20)
 

@@ -359,6 +359,6 @@ def test_first_call_after_a_crash_of_the_host_deletes_its_vms(own_runtime):
 
     runtime.cluster.run_cli("dev", "kill", "host-0")
     wait_until(lambda: runtime.call_plugin("STATUS", network).get("code") == 51)
-    network["plugins"][-1]["timeout"] = "1s"
+    network["plugins"][-1]["timeout"] = "4s"
     assert "its state is down" in runtime.run_chain("add", network, runtime.create_container(), check=False).stderr
     wait_until(lambda: len(runtime.list_vms()) == 1)

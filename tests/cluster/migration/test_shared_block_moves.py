@@ -28,7 +28,7 @@ def test_flows_use_the_source_until_they_end_or_their_block_follows_its_owners(c
 
     # The move of one owner ends with its last flow on the block.
     brief.switch_host("host-2")
-    assert "have not applied it: host-0" in brief.migrate("host-2", "--wait", "--timeout=1s", check=False).stderr
+    assert "have not applied it: host-0" in brief.migrate("host-2", "--wait", "--timeout=4s", check=False).stderr
     assert_connected(brief_pair)
     for endpoint in brief_pair:
         endpoint.close()

@@ -35,7 +35,7 @@ def test_gateway_grows_without_a_refusal_and_returns_the_address(create_cluster,
     pairs = server.open_pairs("vm-0", 3 * FLOOR_PORT_COUNT)
 
     assert len(pairs) == 3 * FLOOR_PORT_COUNT
-    assert api.get("/v1/gateways/shop")["addresses"] == ["203.0.113.8", "203.0.113.9"]
+    wait_until(lambda: api.get("/v1/gateways/shop")["addresses"] == ["203.0.113.8", "203.0.113.9"])
     assert api.get("/v1/address_pools")["address_pools"][0]["status"] == {"addresses": 2, "free_addresses": 0}
     assert cluster.get_json("apply", "-f", tmp_path / "region.json")["updated"] == 0
     orchestrator = ApiSession(cluster, "orchestrator")

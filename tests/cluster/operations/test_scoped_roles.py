@@ -26,7 +26,8 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     pairs = [server.open_pairs(f"vm-{index}") for index in range(4)]
     assert all(pairs)
     own_names = [vm["name"] for vm in admin.get(f"/v1/vms?{own_filter}")["vms"]]
-    admin.send_request("POST", "/v1/apply", {"tenants": [{"name": "globex"}], "vm_limits": [{"name": "vm-3"}]})
+    admin.send_request("POST", "/v1/apply", {"tenants": [{"name": "globex"}], "vm_limits": [{"name": "vm-3"}],
+                                             "address_pools": [{"name": "spare", "prefixes": ["192.0.2.0/30"]}]})
     session = ApiSession(shared_cluster, role, name)
 
     assert list_names(session, "vms") == own_names
@@ -34,7 +35,7 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     assert {vm["name"] for vm in session.get("/v1/top")["vms"]} == set(own_names)
     assert session.get("/v1/vms/vm-0/diagnosis")["vm"] == "vm-0"
     assert list_names(session, "gateways") == (["shop"] if role == "tenant" else [])
-    assert list_names(session, "borders") == []
+    assert list_names(session, "borders") == list_names(session, "address_pools") == []
     assert list_names(session, "tenants") == list_names(session, "vm_limits") == []
     for target in ("vms/vm-3", "vms/vm-3/diagnosis", "flows?vm=vm-3", "flows?gateway=blog", "top?host=host-1",
                    "gateways/blog", "hosts/host-1"):
