@@ -45,3 +45,9 @@ another version deletes is restored. No real Neutron was run: the tests write th
 - That the connector would be the slow part. With 10,000 ports it is ovn-northd 23.03, which recomputes everything at each change, and a new VM takes two
   such rounds. [The manual](../../docs/performance/ovn.md) has the figures. Fewer rows for each VM would help most, and need another way to name it.
 - `set-gateway` first read the whole database, as `list` does, which took 7.6 s with 10,000 ports. It now monitors one router's rows.
+
+## Earlier runs
+
+On the same busy machine, the first version had announced migration gaps of 15 ms (13-192) against OVN's 15 ms (12-134), and uploaded 331 Mbit/s against 418.
+Before the last fixes, a new port among 10,000 took 5.5 s (2.9-6.1), and 2.6 s (2.5-3.5) through OVN's SNAT. The slower single flow was not profiled. With the user-space
+datapath the connector turns off its veth's offloads, which is one candidate.
