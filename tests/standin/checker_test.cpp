@@ -393,6 +393,25 @@ TEST(EvictionCheckTest, VmMayEvictOnlyItsOwnShortDatagramFlowAfter30Seconds) {
   EXPECT_EQ(evict_flow(Protocol::Tcp, 2000, 30'000, 0), expected);
 }
 
+TEST(ProbationCheckTest, AnsweredDnsTupleIsFreeAtOnceOnlyAfterAFaultInItsGateway) {
+  Plan plan = make_test_plan(kTraffic);
+  plan.vms[1].deletion_tick = 1000;
+  const auto count_violations = [&](std::uint32_t vm, Tick tick) {
+    TrafficStatistics statistics;
+    BindingChecker checker{plan, 1024, 0, statistics};
+    for (const std::uint16_t port : {5000, 5001}) {
+      Packet query = make_outbound_packet(plan, {vm, 0, port, Protocol::Dns}, tick);
+      query.source = {get_public_address(plan.gateways[plan.vms[vm].gateway].addresses[0]), 2048};
+      query.tag.flags = FlowTag::kOpening;
+      checker.check_packet(query, tick++);
+    }
+    return statistics.violations.counts.double_bound;
+  };
+  EXPECT_EQ(count_violations(/*vm=*/0, 1000), 0);
+  EXPECT_EQ(count_violations(/*vm=*/0, 999), 1);
+  EXPECT_EQ(count_violations(/*vm=*/10, 1000), 1);
+}
+
 TEST(TupleTableTest, RemovesExactlyTheExpiredEntries) {
   TupleTable<Binding> table(1000);
   Random random(1);

@@ -42,9 +42,17 @@ std::uint8_t hash_timestamp_shift(const Packet& packet) {
   return mix_bits(packet.timestamp - get_timestamp(key, packet.tag.observation));
 }
 
-/// During a probation the NAT matches each DNS answer to its query, and reuses the tuple at once.
-bool may_have_probations(const Plan& plan) {
-  return std::ranges::any_of(plan.vms, [](const PlannedVm& vm) { return vm.has_faults; });
+/// Returns, for each gateway, when the first of its VMs is deleted or has an outage.
+std::vector<Tick> list_probation_ticks(const Plan& plan) {
+  std::vector<Tick> ticks(plan.gateways.size(), kNever);
+  for (std::uint32_t vm = 0; vm < plan.vms.size(); ++vm) {
+    Tick& tick = ticks[plan.vms[vm].gateway];
+    tick = std::min(tick, plan.vms[vm].deletion_tick);
+    for (const HostOutage& outage : plan.get_outages(vm)) {
+      tick = std::min(tick, outage.start_tick);
+    }
+  }
+  return ticks;
 }
 
 /// An evacuated VM may take over its former blocks for TCP, DNS and ping (docs/zones.md).
@@ -82,7 +90,7 @@ BindingChecker::BindingChecker(const Plan& plan, std::size_t capacity, Tick cloc
                                TrafficStatistics& statistics)
     : plan_(plan),
       clock_tolerance_(clock_tolerance),
-      answered_query_hold_(may_have_probations(plan) ? 0 : kAnsweredQueryHold),
+      probation_ticks_(list_probation_ticks(plan)),
       statistics_(statistics),
       bindings_(capacity),
       block_shift_(compute_block_shift(plan.scenario)),
@@ -191,7 +199,10 @@ Tick BindingChecker::get_idle_timeout(const Binding& binding, Protocol protocol)
 /// Returns the earliest tick at which the VM's other sockets may take the tuple of its live flow.
 Tick BindingChecker::get_own_reuse_tick(const Binding& binding, Protocol protocol) const {
   if (binding.state == BindingState::Answered) {
-    return binding.answer_tick + answered_query_hold_;
+    // During a probation the NAT matches each answer to its query, and reuses the tuple at once.
+    const bool may_be_verified =
+        binding.answer_tick >= probation_ticks_[plan_.vms[binding.vm].gateway];
+    return binding.answer_tick + (may_be_verified ? 0 : kAnsweredQueryHold);
   }
   // The NAT saw the first packet before the server did, and the last one after the VM sent it.
   const bool is_evictable =

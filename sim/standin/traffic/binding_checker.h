@@ -108,7 +108,8 @@ class BindingChecker {
 
   const Plan& plan_;
   Tick clock_tolerance_;
-  Tick answered_query_hold_;
+  /// By gateway: the earliest tick at which one of its blocks can be in probation.
+  std::vector<Tick> probation_ticks_;
   TrafficStatistics& statistics_;
   std::vector<Timeouts> timeouts_by_group_;
   TupleTable<Binding> bindings_;
