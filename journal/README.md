@@ -101,6 +101,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [CI schedule](decisions/ci-schedule.md): cached lint, and stages that need no routing lock beside the exclusive tests.
 - [Local clusters](decisions/local-cluster.md): side by side, and nothing is left behind.
 - [Checking every packet](decisions/stand-in-checker.md): each packet carries its flow's identity.
+- [Zones in the simulator](decisions/zone-scenarios.md): faults of a whole zone, and what the checker allows an evacuated VM.
 - [The region's packet path](decisions/region-packet-path.md): timers between batches, and why `UDP_GRO` stays off.
 - [The simulator on devices](decisions/simulator-on-devices.md): how kernel time is charged to the right node.
 

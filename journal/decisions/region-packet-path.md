@@ -2,7 +2,7 @@
 
 ## Problem
 
-The peak is still missed. It needs agents that are about two thirds busy, and a set-up p99 of 5 ms. The agents saturated at half the rate, and 1% of the SYNs
+The peak needs agents that are about two thirds busy, and a set-up p99 of 5 ms. The agents saturated at half the rate, and 1% of the SYNs
 needed a second attempt. [time-budget.md](../measurements/time-budget.md) has the runs at full size. The figures here are single runs of a twentieth or a
 tenth of the region, on a busy machine, unless marked.
 

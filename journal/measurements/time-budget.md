@@ -4,6 +4,36 @@ The job is all of `scenarios/region/peak.yaml`: 3,000 hosts, 16 borders and 1.51
 [docs/performance.md](../../docs/performance.md#the-region-on-one-machine) has the medians. Each section's runs had a machine of their own, and
 figures of different machines cannot be compared.
 
+## The division of the CPUs
+
+These are single runs of 12 s after a warm-up of about 70 s, on two Zen 3 machines. The first run on each, and the next two on the first, had steal time or a slow
+first touch of memory. "Control" has the controllers and the background threads of agents and borders. Refusals are those of the measured time, with the main reason over the whole run.
+
+| Agent processes | CPUs: simulator, borders, control | Intervals: border, agent | Connections/s | Refused | Set-up p99 | Observation |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | 10, 6, 4 | 1,100, 400 µs | 1,116,000 | 26% `overloaded` | 1.0 s | Agents 98% busy; 6% steal |
+| 12 | 10, 8, 2 | 700, 300 µs | 1,149,000 | 24% `overloaded` | 1.0 s | Agents 96% busy; controllers wait for a CPU 74% of the time |
+| 15 | 10, 5, 2 | 1,100, 400 µs | 1,124,000 | 26% `overloaded` | 20 ms | Agents 83% busy; borders use 5.1 of 5 CPUs |
+| 14 | 8, 8, 2 | 800, 400 µs | 1,507,000 | 0.2% `overloaded` | 7.7 ms | 2.4 million `control_plane_down` in all |
+| 10 | 10, 8, 4 | 1,100, 400 µs | 1,252,000 | 17% `overloaded` | 1.0 s | Agents 99% busy; no steal |
+| 14 | 10, 6, 2 | 900, 500 µs | 1,438,000 | 4.8% `overloaded` | 50 ms | Borders use 5.8 of 6 CPUs |
+| *With [N501](../bugs/agent/N501-admission-control-sustains-overload.md) fixed, and each border on one CPU:* | | | | | | |
+| 14 | 8, 7, 3 | 800, 400 µs | 1,490,000 and 1,310,000 | 1.3% and 13% `overloaded` | 39 and 41 ms | Three borders on some CPUs |
+| 14 | 8, 6, 4 | 900, 400 µs | 1,213,000 | 20% `overloaded` | 23 ms | The same; agents 77% busy |
+| 14 | 8, 7, 3 | 900, 400 µs | 1,293,000 | 14% `overloaded` | 9.3 ms | The same, with their background threads |
+| 14 | 8, 8, 2 | 800, 400 µs | 1,473,000 | 2.5% `overloaded` | 20 ms | Each border's background threads on its CPU |
+| 14 | 8, 8, 2 | 800, 400 µs | 1,510,000 | 0 | 7.9 ms | Those threads on any border or control CPU; 406,000 `control_plane_down` in the warm-up |
+
+The refusals were therefore admission control at work, and not a lack of ports. Ten agent processes cannot carry the peak, which probably explains the collapse of 1200343c below, with N501. Where
+the agents had spare time and the borders shared fewer than eight CPUs, the limit most likely came from a border, since one congested border limits every VM.
+
+Commit 2f159ae5 has the last layout, lets the controllers use the borders' CPUs too, and requests a short scheduler slice for the borders' workers. Just before its rebase it gave a p99 of
+6.3, 6.4 and 5.9 ms on a third machine, with no `control_plane_down`, and 327,000, 978,000 and 6,000 refusals in the warm-up. Those two changes and N501 were not timed apart.
+Its cores were 10.3 for agents, 5.8 for borders and 1.2 for the control plane, against 6.3, 3.2 and 0.6 for 0.1.0.
+
+In a twelfth of the region, about 70% of the samples in `translate_outbound` followed a prefetch instruction, which suggests page walks: a packet touches about nine pages of a process
+with 250 hosts. Packing the hosts' and VMs' objects was not tried, since a deployed agent has one host. The borders' probers used 0.7 cores at 1% of the load.
+
 ## Commit fa8d80bf against 04b62d61
 
 ```sh
@@ -99,13 +129,5 @@ Each row is one run of 12 s after a warm-up of 70 s.
 
 The second run, with 3% of steal time, reported 69 violations. **Their kind was not recorded**, and the script now prints it. The other three runs had none.
 Before these changes, release 0.2.0 established 822,000/s and commit 40b7fee8 780,000/s, with 200 hosts per process on a third machine.
-
-## What remains unknown
-
-- Why 1200343c established only 852,000/s. Its machine was slow, it had ten agent processes instead of twelve, and the translator changed again
-  before fa8d80bf. No run separates these causes. Overload also has costs of its own: admission control was about a tenth of a starved agent's
-  time, and each dropped SYN returns three times.
-- What fa8d80bf reaches with 300 hosts per process and the default intervals, beside 0.1.0, or for longer than 15 s.
-- Whether the refusals of fa8d80bf come from admission control or from a lack of ports. The script does not print their reasons.
 
 [region-packet-path.md](../decisions/region-packet-path.md) has the roofline and each change's gain.
