@@ -7,6 +7,7 @@
 #include "api/server/routes.h"
 #include "config/json_reader.h"
 #include "io/clock.h"
+#include "state/resources/tenant_limits.h"
 #include "state/resources/validation.h"
 
 namespace blocknat::api {
@@ -98,13 +99,25 @@ class PatchOperation : public std::enable_shared_from_this<PatchOperation> {
     meets_preconditions_ = is_required_value("uid") && is_required_value("generation");
     try {
       processor_.start_change(
-          request_,
-          [change = decode_patched_resource(kind_, request_.name, current, patch_)](
-              std::string_view /*body*/) { return change; },
+          request_, [change = decode_change(current)](std::string_view /*body*/) { return change; },
           std::bind_front(&PatchOperation::handle_write, shared_from_this()));
     } catch (const ApiError& error) {
       respond_(make_error_response(error.get_code(), error.what()));
     }
+  }
+
+  Result<proto::ApplyRequest> decode_change(const json::object& current) const {
+    BLOCKNAT_ASSIGN_OR_RETURN(change,
+                              decode_patched_resource(kind_, request_.name, current, patch_));
+    // A read omits `operator_limits`. For a tenant's request, the planner replaces them.
+    for (proto::Gateway& gateway : *change.mutable_gateways()) {
+      if (const auto* stored =
+              context_.get_resources().get_gateways().find_by_name(gateway.name())) {
+        patch_operator_limits(
+            *stored, [&](std::string_view key) { return patch_.contains(key); }, gateway);
+      }
+    }
+    return change;
   }
 
   void handle_write(HttpResponse response) {

@@ -42,7 +42,7 @@ PlanStatus complete_gateway(bool is_tenant_request, proto::Gateway& gateway,
                             const proto::Gateway* current) {
   std::sort(gateway.mutable_addresses()->begin(), gateway.mutable_addresses()->end());
   gateway.clear_draining_addresses();
-  gateway.clear_operator_limits();
+  normalize_operator_limits(gateway);
   complete_tenant_rules(gateway, current);
   BLOCKNAT_RETURN_IF_ERROR(keep_pool_addresses(gateway, current));
   if (current == nullptr) {

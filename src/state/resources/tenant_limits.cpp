@@ -62,6 +62,18 @@ void copy_limits(const Gateway& source, Gateway& destination) {
   }
 }
 
+/// Clears the field if it would equal the values of `gateway`, which `operator_values` may alias.
+void set_operator_limits(const Gateway& operator_values, Gateway& gateway) {
+  Gateway operator_limits;
+  Gateway tenant_limits;
+  copy_limits(operator_values, operator_limits);
+  copy_limits(gateway, tenant_limits);
+  gateway.clear_operator_limits();
+  if (!MessageDifferencer::Equals(operator_limits, tenant_limits)) {
+    *gateway.mutable_operator_limits() = std::move(operator_limits);
+  }
+}
+
 bool is_within_bound(Bound bound, std::uint32_t value, std::uint32_t operator_value) {
   if (bound == Bound::MaxCount || bound == Bound::MaxBandwidth) {
     return operator_value == 0 || (value != 0 && value <= operator_value);
@@ -150,12 +162,25 @@ const proto::AddressDrain* find_operator_drain(const Gateway& gateway, std::uint
 }
 
 void keep_operator_limits(const Gateway& current, Gateway& gateway) {
-  Gateway operator_limits;
-  Gateway tenant_limits;
-  copy_limits(get_operator_limits(current), operator_limits);
-  copy_limits(gateway, tenant_limits);
-  if (!MessageDifferencer::Equals(operator_limits, tenant_limits)) {
-    *gateway.mutable_operator_limits() = std::move(operator_limits);
+  set_operator_limits(get_operator_limits(current), gateway);
+}
+
+void patch_operator_limits(const Gateway& current,
+                           const std::function<bool(std::string_view)>& is_patched,
+                           Gateway& gateway) {
+  Gateway operator_values = get_operator_limits(current);
+  for (const Limit& limit : kLimits) {
+    if (is_patched(limit.key)) {
+      (operator_values.*limit.set_value)((gateway.*limit.get_value)());
+    }
+  }
+  set_operator_limits(operator_values, gateway);
+}
+
+void normalize_operator_limits(Gateway& gateway) {
+  if (gateway.has_operator_limits()) {
+    const bool is_within_limits = check_limits(gateway, gateway.operator_limits()).has_value();
+    set_operator_limits(is_within_limits ? gateway.operator_limits() : gateway, gateway);
   }
 }
 

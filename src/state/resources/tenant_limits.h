@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/result.h"
 #include "protocol/resources.pb.h"
 
@@ -20,5 +22,15 @@ const proto::AddressDrain* find_operator_drain(const proto::Gateway& gateway,
 
 /// Sets `gateway.operator_limits` for an update of `current` by its tenant.
 void keep_operator_limits(const proto::Gateway& current, proto::Gateway& gateway);
+
+/// Sets `gateway.operator_limits` for an operator's patch of `current`. Only the limits for whose
+/// key `is_patched` returns true become the operator's.
+void patch_operator_limits(const proto::Gateway& current,
+                           const std::function<bool(std::string_view)>& is_patched,
+                           proto::Gateway& gateway);
+
+/// Keeps the `operator_limits` of an operator's declaration, which a patch or a rollback sets, only
+/// if the values of `gateway` are stricter.
+void normalize_operator_limits(proto::Gateway& gateway);
 
 }  // namespace blocknat

@@ -145,6 +145,20 @@ def test_patch_respects_roles(shared_cluster, admin):
     assert gateway["max_flows_per_vm"] == 50 and gateway["denied_destinations"] and not gateway.get("tenant_rules")
 
 
+def test_operators_patch_adopts_only_the_limits_that_it_names(shared_cluster, admin):
+    create_gateway(admin, "lowered", tenant="hooli", max_flows_per_vm=1000, max_connection_rate_per_vm=1000)
+    tenant, path = ApiSession(shared_cluster, "tenant", "hooli"), "/v1/gateways/lowered"
+    tenant.send_request("PATCH", path, {"max_flows_per_vm": 500, "max_connection_rate_per_vm": 500})
+
+    assert admin.send_request("PATCH", path, {})["unchanged"] == 1
+    admin.send_request("PATCH", path, {"flow_log": True, "max_connection_rate_per_vm": 500})
+
+    assert admin.get(path)["max_flows_per_vm"] == 500
+    for patch, status in [({"max_connection_rate_per_vm": 501}, 403), ({"max_flows_per_vm": 1001}, 403),
+                          ({"max_flows_per_vm": 1000}, 200), ({"operator_limits": {}}, 400)]:
+        tenant.send_request("PATCH", path, patch, status)
+
+
 def test_patch_command_takes_yaml_and_shows_the_changes(shared_cluster, admin):
     create_gateway(admin, "command", flow_log=True)
 
