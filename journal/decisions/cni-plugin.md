@@ -33,12 +33,13 @@ The next hop is not 169.254.1.1, which Calico uses.
 - With `ipMasq` and `br_netfilter`, no packet passed: [N480](../bugs/host-rules/N480-masqueraded-requests.md).
 - CHECK first read the VM's listed status, which is the agent's last report. It failed in 2 of 19 tests of one run with "the interface is
   being opened". It now queries the agent.
-- A tester (a model) sent a suspended container's frames through the host with a packet socket. The plugin adds no rule against that: it cannot
-  know which of the host's interfaces a container may use. The manual has the rule.
+- A tester (a model) sent a suspended container's frames through the host with a packet socket. A filter now enforces the routes:
+  [N547](../bugs/host-rules/N547-raw-frames-bypass-the-nat.md).
 
 ## Time
 
 `bench.cni.latency`, on 3 CPUs of a busy machine (load 70 to 110), with the whole cluster on them. Each cell has the medians of three runs, in ms.
+They predate the filter of N547.
 
 | Call | One at a time | 100 at once |
 | --- | --- | --- |

@@ -61,3 +61,9 @@ matching flows.
 
 The feature waits for every agent with leases. One that joins later gets no VM with a rule or limit that it would ignore, as for
 `guest_id`. That also closes the same gap for a gateway's `max_bandwidth_per_vm`.
+
+## Hypervisors are trusted
+
+A hypervisor may delete a suspended tenant's VM, and then declare its guest for another tenant. Keeping those VMs, as a directly suspended one is
+kept, would not stop it: it chooses every new VM's gateway, and can give the guest a new device. It would leave a declaration of each guest that ended meanwhile,
+which after the resumption could attach to the next guest on a reused interface. A tenant's suspension outlasts a restart without that, because it covers future VMs.

@@ -9,6 +9,7 @@
 
 #include "attachment/gateway_rules.h"
 #include "fastpath/program_link.h"
+#include "io/device/filter_label.h"
 #include "io/file.h"
 
 namespace blocknat::attachment {
@@ -22,7 +23,7 @@ bool is_own_program(std::string_view name) {
 }
 
 /// A program that this process may not inspect counts as foreign, unless `pins` has its link or it
-/// has `vlan_filter_id`.
+/// has `vlan_filter_id` or a filter label.
 bool has_foreign_programs(const Link& link, Hook hook, const fastpath::PinDirectory* pins,
                           std::uint32_t vlan_filter_id = 0) {
   const auto query_own_id = [&] {
@@ -37,6 +38,9 @@ bool has_foreign_programs(const Link& link, Hook hook, const fastpath::PinDirect
     return false;
   }
   return std::ranges::any_of(std::span(program_ids).first(program_count), [&](std::uint32_t id) {
+    if (std::ranges::count(link.alternative_names, make_filter_label(id)) != 0) {
+      return false;
+    }
     const FileDescriptor program(bpf_prog_get_fd_by_id(id));
     bpf_prog_info info{};
     std::uint32_t size = sizeof info;

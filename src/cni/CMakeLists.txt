@@ -1,1 +1,1 @@
-blocknat_add_library(cni DEPENDS blocknat_api_client blocknat_device blocknat_install)
+blocknat_add_library(cni DEPENDS blocknat_api_client blocknat_device blocknat_install PkgConfig::libbpf)

@@ -1,6 +1,6 @@
-// The plugin's only state on the host: two alternative names on the host's end of each container's
-// veth, which end with that device. One is the label of the attachment's guest ID, and the other is
-// derived from its network, container ID and interface name.
+// The plugin's only state on the host, besides bypass_filter.h: two alternative names on the host's
+// end of each container's veth, which end with that device. One is the label of the attachment's
+// guest ID, and the other is derived from its network, container ID and interface name.
 //
 // Each ADD generates a guest ID, and sets its label once, before it declares the VM. So no other
 // container can inherit a declaration, and a VM whose label is on no device is never needed again.

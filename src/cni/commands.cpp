@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cni/attachment_labels.h"
+#include "cni/bypass_filter.h"
 #include "cni/container_link.h"
 #include "cni/container_routes.h"
 #include "cni/host_client.h"
@@ -84,11 +85,26 @@ json::object encode_result(const Request& request, const std::vector<Route>& rou
   return result;
 }
 
+/// A container with CAP_NET_RAW or CAP_NET_ADMIN can ignore its routes.
+Status enforce_routes(const Request& request, const ContainerLink& link) {
+  if (!supports_bypass_filter(link.get_host_end())) {
+    print_warning("Linux has no tcx, so a container with CAP_NET_RAW can send past the NAT");
+  }
+  std::vector<Ipv4Prefix> direct_prefixes = request.internal_prefixes;
+  BLOCKNAT_RETURN_IF_ERROR(link.run_inside([&] {
+    return list_specific_prefixes().map([&](const auto& prefixes) {
+      direct_prefixes.insert(direct_prefixes.end(), prefixes.begin(), prefixes.end());
+    });
+  }));
+  return attach_bypass_filter(link.get_host_end(), request.addresses.front(), direct_prefixes);
+}
+
 /// The routes come last: until the agent has attached it, a bridge floods the frames to the NAT.
 json::object connect_container(const Request& request, ContainerLink& link,
                                const std::string& guest_id) {
   const MonotonicTime deadline = get_monotonic_time() + request.timeout;
   const Ipv4Address address = request.addresses.front();
+  require_success(ErrorCode::IoFailure, enforce_routes(request, link));
   HostClient(request.context_path, request.timeout)
       .declare_vm(make_vm(request, guest_id), std::min(request.timeout, kMaxRolloutWait));
   if (!require_success(ErrorCode::IoFailure, link.wait_for_gateway(address, deadline))) {
@@ -119,8 +135,10 @@ Status disconnect_container(const Request& request) {
       delete_neighbor(interface_index, kNextHopAddress);
       return delete_nat_routes(interface_index);
     });
-    if (!status) {
-      print_warning(status.error().message);
+    for (const Status& step_status : {status, detach_bypass_filter(link->get_host_end())}) {
+      if (!step_status) {
+        print_warning(step_status.error().message);
+      }
     }
   }
   return unlabel_attachment(request.network_name, request.key);
@@ -218,6 +236,7 @@ void check_attachment(const Request& request) {
   require_success(ErrorCode::BrokenAttachment, link.run_inside([&] {
     return check_routes(request, link.get_container_end().index);
   }));
+  require_success(ErrorCode::BrokenAttachment, check_bypass_filter(link.get_host_end()));
   try {
     check_declaration(request, guest_id);
   } catch (const PluginError& error) {

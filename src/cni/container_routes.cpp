@@ -144,6 +144,17 @@ Result<std::vector<Route>> list_nat_routes(unsigned interface_index) {
   return routes;
 }
 
+Result<std::vector<Ipv4Prefix>> list_specific_prefixes() {
+  BLOCKNAT_ASSIGN_OR_RETURN(entries, list_main_table());
+  std::vector<Ipv4Prefix> prefixes;
+  for (const TableEntry& entry : entries) {
+    if (entry.route.destination.length > 1 && entry.protocol != kRouteProtocol) {
+      prefixes.push_back(entry.route.destination);
+    }
+  }
+  return prefixes;
+}
+
 Status check_routing_rules(Ipv4Address source) {
   // The dummy address of RFC 7600 stands for the internet.
   constexpr Ipv4Address kDestination(192, 0, 0, 8);

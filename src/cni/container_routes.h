@@ -26,6 +26,9 @@ Result<std::vector<Route>> add_nat_routes(unsigned interface_index,
 /// Returns the routes of add_nat_routes, unless they are for another interface.
 Result<std::vector<Route>> list_nat_routes(unsigned interface_index);
 
+/// Returns the destinations of the routes that take precedence over those to the NAT.
+Result<std::vector<Ipv4Prefix>> list_specific_prefixes();
+
 /// Fails if a routing rule keeps the packets from `source` away from those routes.
 Status check_routing_rules(Ipv4Address source);
 

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/controller/test_region.h"
@@ -216,6 +217,25 @@ TEST_F(EvacuationTest, SlicedBlockIsFencedWhenItsLastOwnerLeavesAndTakenOverByAl
   evacuate_vm(0, "host-1");
   run_for(1s);
   EXPECT_EQ(count_zone_leases(), 0U);
+}
+
+// An expected failure: the open bug N484.
+TEST_F(EvacuationTest, SliceOwnersOnDifferentHostsDoNotWaitForTheQuarantine) {
+  constexpr int kVmCount = 448;
+  fill_pool(kVmCount, /*floor_ports=*/128);
+  cut_off_zone();
+  for (int index = 0; index < kVmCount; ++index) {
+    get_vm(index).set_host(index % 2 == 0 ? "host-1" : "host-2");
+  }
+  apply_manifest();
+  run_for(kPermitWait + 10s);
+  ASSERT_EQ(count_zone_leases(), 0U);
+
+  int waiting_count = 0;
+  for (int index = 0; index < kVmCount; ++index) {
+    waiting_count += list_leases(index).empty() ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
 }
 
 TEST_F(EvacuationTest, HostThatIsHeardReleasesTheBlocksItself) {

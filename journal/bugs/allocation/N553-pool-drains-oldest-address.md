@@ -8,6 +8,3 @@ its lowest.
 **Fix.** One function adds an address to a gateway and records its order, for the leader and for a write. It has no cost.
 
 **Test.** `AddressScalerTest.LoweredCountKeepsTheOldestAddressAlthoughItIsTheHighest`.
-
-The same tester noted that a drained address can return to its gateway (N554). A pool has no state for a retired address, so the drain
-now warns, and the manual says how to retire one.

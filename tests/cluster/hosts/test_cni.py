@@ -8,10 +8,12 @@ import shutil
 import socket
 
 import pytest
+from scapy.all import IP, UDP, Dot1Q, Ether, raw
 
 from attachments import PUBLIC_ADDRESSES, UdpFlow, declare_vm, receive_token, start_region
 from cni_runtime import GO_PATH, REFERENCE_PLUGIN_DIRECTORY, Runtime, build_client
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 from repository import REPOSITORY_DIRECTORY
 from tcp_pairs import SERVER_ADDRESS
 
@@ -50,6 +52,16 @@ def get_source_address(sender, receiver, destination):
     receiver.bind((destination, 0))
     sender.sendto(b"token", receiver.getsockname())
     return receive_token(receiver, b"token", timeout=10)[0]
+
+
+def add_public_neighbor(runtime, interface, subnet):
+    """Returns a namespace with the address `subnet`.2, behind the host's `interface` with `subnet`.1."""
+    neighbor = runtime.create_container()
+    runtime.host_namespace.run_script(f"""
+        ip link add {interface} up type veth peer name eth0 netns {neighbor.namespace.path}
+        ip address add {subnet}.1/24 dev {interface}""")
+    neighbor.namespace.run_script(f"ip link set eth0 up; ip address add {subnet}.2/24 dev eth0")
+    return neighbor
 
 
 def use_static_address(network, address):
@@ -226,6 +238,10 @@ def test_check_names_what_is_broken(runtime):
     assert_check_fails(f"no longer has address={container.address}")
     runtime.cluster.run_cli("delete", "vm", vm["name"])
     assert_check_fails("has no VM")
+    host_end = container.result["interfaces"][1]["name"]
+    runtime.host_namespace.run_script(
+        f"ip link property del dev {host_end} altname $(ip link show {host_end} | grep -o 'blocknat-filter.*')")
+    assert_check_fails("lacks this attachment's BPF filter")
     container.namespace.run_script("ip route del 128.0.0.0/1")
     assert_check_fails("route to 128.0.0.0/1 is missing")
     runtime.call_plugin("DEL", network, container)
@@ -287,15 +303,74 @@ def test_source_routing_that_would_bypass_the_nat_is_refused(runtime):
     assert "past the NAT" in runtime.run_chain("add", network, runtime.create_container(), check=False).stderr
 
 
+@pytest.mark.parametrize("main_plugin, index", [("bridge", 18), ("ptp", 19)])
+def test_raw_frames_bypass_the_nat_only_after_del(runtime, main_plugin, index):
+    network = runtime.make_network(f"raw-{main_plugin}", f"10.{index}.0.0/24", main_plugin)
+    container, destination = runtime.add_container(network), f"198.18.{index}.2"
+    receiver = add_public_neighbor(runtime, f"uplink{index}", f"198.18.{index}").create_socket()
+    receiver.bind((destination, 9))
+    host_interface, *_, interface = container.result["interfaces"]
+    header = Ether(src=interface["mac"], dst=host_interface["mac"])
+    nat_header = Ether(src=interface["mac"], dst="02:62:" + socket.inet_aton(container.address).hex(":"))
+    sender = container.resources.enter_context(
+        container.namespace.call(lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW)))
+
+    def send_frames(token):
+        for prefix in header, header / Dot1Q(vlan=0), header / Dot1Q(vlan=0) / Dot1Q(vlan=0), nat_header:
+            sender.sendto(raw(prefix / IP(src=container.address, dst=destination) / UDP(sport=9, dport=9) / token),
+                          ("eth0", 0))
+
+    container.open_flow()
+    send_frames(b"attached")
+    runtime.cluster.run_cli("vm", "suspend", runtime.list_vms()[0]["name"], "--wait")
+    send_frames(b"suspended")
+    assert runtime.call_plugin("GC", network, **{"cni.dev/valid-attachments": []}) == {}
+    send_frames(b"collected")
+    assert "code" not in runtime.call_plugin("ADD", network, container, prevResult=container.result, gateway="lab")
+    send_frames(b"added again")
+    assert runtime.call_plugin("DEL", network, container) == {}
+    send_frames(b"deleted")
+
+    assert receiver.recv(100) == b"deleted"
+
+
+def test_filter_leaves_the_container_on_the_direct_path(own_runtime):
+    network = own_runtime.make_network("direct", "10.1.0.0/24", "ptp", main_options={"ipMasq": False})
+    own_runtime.add_container(network).open_flow()
+
+    wait_until(lambda: own_runtime.cluster.get_metric("host-0", "blocknat_agent_vm_paths", path="direct") == 1)
+
+
+def test_public_subnet_keeps_its_route(runtime):
+    network = runtime.make_network("public", "198.18.20.0/24")
+    container, neighbor = runtime.add_container(network), runtime.add_container(network)
+
+    assert get_source_address(container.create_socket(), neighbor.create_socket(),
+                              neighbor.address) == container.address
+
+
+@mark_known_bug("N486", "a container's replies to a public client take the NAT")
+def test_public_client_of_a_host_port_gets_a_reply(runtime):
+    port_map = {"type": "portmap", "runtimeConfig": {"portMappings": [
+        {"hostPort": 8053, "containerPort": 53, "protocol": "udp"}]}}
+    container = runtime.add_container(runtime.make_network("mapped", "10.17.0.0/24", other_plugins=[port_map]))
+    server = container.create_socket()
+    server.bind(("", 53))
+    client = add_public_neighbor(runtime, "uplink-mapped", "198.18.17").create_socket()
+    client.sendto(b"request", ("198.18.17.1", 8053))
+
+    server.sendto(b"reply", server.recvfrom(100)[1])
+
+    assert_fixed(receive_token(client, b"reply", timeout=1), "the client has received no reply")
+
+
 def test_manuals_rule_closes_the_path_through_the_host(own_runtime):
     runtime = own_runtime
     [rule] = re.findall("`(iptables .*)`", (REPOSITORY_DIRECTORY / "docs/cni.md").read_text())
-    container = runtime.add_container(runtime.make_network("closed", "10.1.0.0/24", main_options={"bridge": "cni0"}))
-    outside = runtime.create_container()
-    runtime.host_namespace.run_script(f"""ip link add uplink up type veth peer name eth0 netns {outside.namespace.path}
-                                          ip address add 192.0.2.1/24 dev uplink""")
-    outside.namespace.run_script("ip link set eth0 up; ip address add 192.0.2.2/24 dev eth0")
-    container.namespace.run_script("ip route add 192.0.2.2 via 10.1.0.1")
+    # The prefix stands in for a kernel without tcx, on which the plugin has no filter.
+    container = runtime.add_container(runtime.make_network("closed", "10.1.0.0/24", main_options={"bridge": "cni0"},
+                                                           internal_prefixes=["192.0.2.0/24"]))
+    outside = add_public_neighbor(runtime, "uplink", "192.0.2")
     sender, receiver = container.create_socket(), outside.create_socket()
     assert get_source_address(sender, receiver, "192.0.2.2") == "192.0.2.1"
 

@@ -4,6 +4,7 @@ import pytest
 
 from api_session import ApiSession
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 from migrating_guests import PACKET_PATHS, GuestFlows
 from tcp_pairs import assert_connected
 
@@ -13,12 +14,17 @@ def find_lease(cluster, tcp_pair):
     return lease
 
 
+def create_sliced_region(create_region, packet_path):
+    region = create_region(packet_path, controller_count=1, block_size=1024, min_ports_per_vm=128)
+    region.cluster.apply_manifest(vms=[{"name": f"idle{index}", "gateway": "shop", "host": "host-2",
+                                        "address": "10.0.1.1", "interface": f"bn-idle{index}"} for index in range(70)])
+    return region
+
+
 @pytest.mark.parametrize("packet_path", PACKET_PATHS)
 def test_flows_use_the_source_until_they_end_or_their_block_follows_its_owners(create_region, packet_path):
-    region = create_region(packet_path, controller_count=1, block_size=1024, min_ports_per_vm=128)
+    region = create_sliced_region(create_region, packet_path)
     cluster = region.cluster
-    cluster.apply_manifest(vms=[{"name": f"idle{index}", "gateway": "shop", "host": "host-2", "address": "10.0.1.1",
-                                 "interface": f"bn-idle{index}"} for index in range(70)])
     first, second, third, brief = guests = [region.add_guest() for _ in range(4)]
     wait_until(lambda: len({find_lease(cluster, guest.open_tcp_pairs()[0])["id"] for guest in guests[:3]}) == 1,
                description="one block for the guests")
@@ -51,3 +57,19 @@ def test_flows_use_the_source_until_they_end_or_their_block_follows_its_owners(c
     for guest, flows in zip(guests, all_flows):
         flows.assert_kept()
         assert_connected(guest.open_tcp_pairs()[0])
+
+
+@mark_known_bug("N485", "a block has one host, so the flows of an owner that moves alone stay on the source")
+def test_owner_that_moves_alone_does_not_need_its_source(create_region):
+    region = create_sliced_region(create_region, PACKET_PATHS[0])
+    guests = [region.add_guest() for _ in range(2)]
+    wait_until(lambda: len({find_lease(region.cluster, guest.open_tcp_pairs()[0])["id"] for guest in guests}) == 1,
+               description="one block for the guests")
+    [pair] = guests[0].open_tcp_pairs()
+    guests[0].switch_host("host-1")
+    guests[0].migrate("host-1")
+    assert_connected(pair)
+
+    result = guests[0].migrate("host-1", "--wait", "--timeout=2s", check=False)
+
+    assert_fixed("have not applied it: host-0" not in result.stderr, "the move still needs host-0")

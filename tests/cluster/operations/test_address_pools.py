@@ -7,6 +7,7 @@ import struct
 
 from api_session import ApiSession
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 from tcp_pairs import TcpServer, assert_connected
 
 FLOOR_PORT_COUNT = 1024
@@ -61,3 +62,17 @@ def test_gateway_grows_without_a_refusal_and_returns_the_address(create_cluster,
     [pair] = wait_until(lambda: server.open_pairs("vm-0"))
     assert pair[1].getpeername()[0] == "203.0.113.9"
     assert_connected(pair)
+
+
+@mark_known_bug("N554", "a pool does not record that an operator has drained an address")
+def test_drained_address_does_not_return_to_its_gateway(shared_cluster):
+    api, path = ApiSession(shared_cluster), "/v1/gateways/retiring"
+    api.send_request("PUT", "/v1/address_pools/retiring", {"prefixes": ["203.0.113.232/31"]})
+    api.send_request("PUT", path, {"address_pool": "retiring"})
+    [address] = api.get(path)["addresses"]
+    shared_cluster.run_cli("address", "drain", address, "--deadline=1s")
+    wait_until(lambda: (addresses := api.get(path)["addresses"]) and address not in addresses, 60)
+
+    shared_cluster.run_cli("patch", "gateway", "retiring", "-p", "address_count: 2", check=False)
+
+    assert_fixed(address not in api.get(path)["addresses"], f"the gateway has {address} again")
