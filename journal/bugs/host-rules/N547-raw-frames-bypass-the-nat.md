@@ -14,6 +14,9 @@ since that container may still run, and it ends with the device. The rejected op
 | An nftables chain or a tc filter on the veth | It takes the container off the `direct` path. A qdisc also conflicts with the plugin `bandwidth`. |
 | A filter in the container's namespace | `CAP_NET_ADMIN` removes it, and `PACKET_QDISC_BYPASS` skips tc. |
 
+**Cost.** In one run of `bench.cni.latency` on a busy machine, the medians were 73 ms for ADD and 100 ms for DEL, and 1.3 s and 3.6 s with 100 at once.
+DEL is 3 to 8 times slower than in the [earlier runs](../../decisions/cni-plugin.md#time), probably because a detachment waits for an RCU grace period under the routing lock.
+
 **Open** before Linux 6.6, which has no tcx. ADD then prints a warning, and the manual has a rule. No test runs on such a kernel.
 
 **Test.** `test_raw_frames_bypass_the_nat_only_after_del`.
