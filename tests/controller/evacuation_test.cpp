@@ -238,6 +238,30 @@ TEST_F(EvacuationTest, SliceOwnersOnDifferentHostsDoNotWaitForTheQuarantine) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(waiting_count, 0), "waiting_count");
 }
 
+TEST_F(EvacuationTest, VmThatHasPartOfItsFloorDoesNotTakeOverASlicedBlock) {
+  constexpr int kLastVm = 104;
+  fill_pool(/*vm_count=*/kLastVm + 1, /*floor_ports=*/1024);
+  const std::vector<proto::Lease> slices = list_leases(kLastVm);
+  ASSERT_EQ(slices.size(), 1U);
+  ASSERT_EQ(std::ranges::count(slices.front().vm_ids(), 0U), slices.front().vm_ids_size() - 1);
+  cut_off_zone();
+  evacuate_vm(kLastVm, "host-1");
+  run_for(kPermitWait + 10s);
+  ASSERT_EQ(list_leases(kLastVm).size(), 1U);
+  ASSERT_EQ(get_leases().get_fencing_count(), 0U);
+
+  // The new floors need all 315 blocks, so quarantined blocks are preferred.
+  proto::Gateway& gateway = *manifest.mutable_gateways()->rbegin();
+  gateway.set_min_ports_per_vm(3 * 1024);
+  for (const std::uint8_t octet : {4, 5, 6, 7}) {
+    gateway.add_addresses(Ipv4Address(203, 0, 113, octet).get_value());
+  }
+  apply_manifest();
+  agents[1].report.mutable_demands(0)->set_required_blocks(2);
+  ASSERT_TRUE(run_until([&] { return list_leases(kLastVm).size() == 2; }, 1s));
+  EXPECT_TRUE(std::ranges::none_of(list_leases(kLastVm), &proto::Lease::is_reissued));
+}
+
 TEST_F(EvacuationTest, HostThatIsHeardReleasesTheBlocksItself) {
   fill_pool();
   agents[0].is_connected = false;

@@ -27,6 +27,11 @@ std::vector<const HostBlock*> list_former_blocks(const ClusterState& state, cons
   if (vm == nullptr || !has_feature(state.get_enabled_features(), Feature::Zones)) {
     return blocks;
   }
+  // The slice of a VM that has a lease would stay vacant, and a grant needs an owner.
+  const auto would_get_slice = [&](const LeaseOwners& owners) {
+    const std::optional<LeaseOwners> successors = find_successors(state, pool, host_id, owners);
+    return successors && std::ranges::count(*successors, vm_id) != 0;
+  };
   const LeaseMap& leases = state.get_leases();
   for (const proto::FormerAttachment& former : vm->former_attachments()) {
     for (const HostBlock& block : leases.get_host_blocks(HostId(former.host_uid()))) {
@@ -35,8 +40,7 @@ std::vector<const HostBlock*> list_former_blocks(const ClusterState& state, cons
       }
       const LeaseOwners owners = leases.get_owners(block);
       if (std::ranges::count(owners, VmId(former.attachment_id())) != 0 &&
-          !state.awaits_long_holds(block.key) &&
-          (owners.size() == 1 || find_successors(state, pool, host_id, owners))) {
+          !state.awaits_long_holds(block.key) && (owners.size() == 1 || would_get_slice(owners))) {
         blocks.push_back(&block);
       }
     }
