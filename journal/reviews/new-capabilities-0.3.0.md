@@ -17,8 +17,21 @@ In the fault runs, guests kept TCP and UDP flows, opened new ones, and captured 
 | `PATCH`, a tenant's prune | 450 concurrent patches through three controllers; roles; bad input | N555: a misspelled nested `null` was ignored. |
 | Upgrade from 0.2.0 | One node at a time under light traffic, and then zones, a rule and migrations | Nothing |
 
-N547 and N554 are now documented limits. The tester repeated the case of each other ID after its fix, except N542. The fix of the border's 200 ms has an inferred cause.
+N554, and N547 before Linux 6.6, are now documented limits. A tester repeated the case of each other ID after its fix. The fix of the border's 200 ms has an inferred cause.
 `diagnose vm` still reports the source's `interface_not_attached` between an announced switch and `vm migrate`.
+
+## Second pass
+
+Another model tried these, mostly with the unpacked Debian packages.
+
+| Subject | Tried | Found |
+| --- | --- | --- |
+| Packages | The CNI, libvirt and OVN egress tests, with the packaged plugin and connector and a copied hook; `systemd-analyze verify` | Nothing. Four tests that replace the CLI need the connector under `/usr` or `/usr/local`. |
+| Demos | `scripts/demo` and `scripts/demo-ovn`, with `--no-build` | Nothing |
+| A pool's routes | BIRD as the user `bird`. With N560's fix: 1,024 prefixes, a static prefix moved to a pool, restarts, a deletion | **N560: BIRD could not read the routes, so no pool was announced.** |
+| DNS names | Names with several addresses or none, a dead controller, `join`, a renewal | Nothing. `join --server NAME` writes addresses to the context. |
+| Usage (N542) | Offloaded UDP and TCP in both directions, with and without the fast path | Nothing. The UDP counts were exact. |
+| The CNI filter (N547) | Raw frames on `bridge` and `ptp`, with a suspended or deleted VM and a dead agent; 256 internal prefixes; the earlier chains | Nothing. The machine refused `bridge`'s VLANs and IPv6. |
 
 ## Earlier checks
 
@@ -29,5 +42,5 @@ N547 and N554 are now documented limits. The tester repeated the case of each ot
 
 ## Not tried
 
-The libvirt hook's migration, real container runtimes, Neutron, OVN's kernel datapath and Geneve devices, DPDK, a pool's routes in BIRD, DNS names as servers,
+The units under a running systemd, real container runtimes, Neutron, OVN's kernel datapath and Geneve devices, DPDK,
 an overload of the vhost-user threads that loses packets, the triggers of N410 and N412, and more than eight hosts.
