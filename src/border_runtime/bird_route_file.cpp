@@ -1,6 +1,9 @@
 #include "border_runtime/bird_route_file.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <cstdio>
 
 #include "io/clock.h"
 #include "io/file.h"
@@ -9,6 +12,18 @@ namespace blocknat::border {
 namespace {
 
 constexpr Duration kRetryInterval = 10s;
+
+/// BIRD runs as another user, which the daemon's umask excludes. An unreadable file would fail
+/// BIRD's whole configuration, so the file has its mode before it gets its name.
+Status write_world_readable_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string staging_path = path.native() + ".new";
+  BLOCKNAT_RETURN_IF_ERROR(write_file_durably(staging_path, contents));
+  if (::chmod(staging_path.c_str(), 0644) != 0 ||
+      std::rename(staging_path.c_str(), path.c_str()) != 0) {
+    return make_system_error("cannot save {}", path.native());
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -31,7 +46,7 @@ void BirdRouteFile::reconcile_routes(std::span<const Ipv4Prefix> prefixes,
 Status BirdRouteFile::load_routes(const BirdRoutes& routes,
                                   const BirdCommandRunner& run_command) const {
   if (read_file(path_).value_or("") != routes.file_text) {
-    BLOCKNAT_RETURN_IF_ERROR(write_file_durably(path_, routes.file_text));
+    BLOCKNAT_RETURN_IF_ERROR(write_world_readable_file(path_, routes.file_text));
   }
   BLOCKNAT_ASSIGN_OR_RETURN(was_loaded, has_loaded_routes(run_command, routes));
   if (was_loaded) {

@@ -32,6 +32,7 @@ def test_pools_prefix_is_announced_and_withdrawn_by_each_border_that_includes_th
             "vms": [{**api.get("/v1/vms/vm-2"), "gateway": "new"}]})
         assert result["warnings"] == []
         wait_for_next_hops(cluster, {0, 1}, PREFIX)
+        assert (directories[0] / "pools.conf").stat().st_mode & 0o777 == 0o644, "the user bird must read it (N560)"
         log_path = cluster.directory / "dev-cluster/logs/border-2.log"
         wait_until(lambda: "include it as bird.conf.example does" in log_path.read_text())
         (cluster.directory / "border-2.conf").write_text(make_config(2))
