@@ -68,3 +68,14 @@ route's MTU at 1,280 after an error that reported 1,200, also without a NAT. The
 
 On overloaded CPUs, the development router's hop was `*` in 4 of 26 runs, and in 0 of 12 later ones. The probable cause is Linux's limit on ICMP errors per
 destination, which the router now turns off. That was not confirmed.
+
+## Audit runs beside each other
+
+CI's failed audit ([N570](../bugs/tests/N570-audit-binding-across-a-reboot.md)) was also stalled for 23% of its time, against a limit of 25%. The runs were spread over the
+test order, but each keeps its worker for a minute, so most workers soon had one. They now form one serial group for each ten CPUs.
+
+## A flood beside a steady VM
+
+`test_flood_at_one_address_freezes_no_other_gateway[user-space]` lost 1 of 100 replies at a load average of 120, and passed 6 of 6 alone. The first guess, that the queries
+start before the first limit has emptied the queue, was wrong: none of 216 early queries was lost. With three such tests on four CPUs, 16 of 18 lost 3 to 33 later replies.
+Probably a starved flood pauses, its limit relaxes, and it then overflows the queue again. A pulsed flood would do the same. That is open (N576).

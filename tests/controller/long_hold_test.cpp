@@ -110,6 +110,23 @@ TEST_F(LongHoldLogTest, HoldSurvivesTheRemovalOfItsAddressAndASnapshot) {
   EXPECT_EQ(port_bits, std::vector<std::uint64_t>{1U << 20});
 }
 
+TEST_F(LongHoldLogTest, LateHoldOnARemovedAddressIsKeptOnlyForARevokedBlock) {
+  agents[0].is_connected = false;
+  manifest.mutable_gateways(0)->set_addresses(0, Ipv4Address(203, 0, 113, 9).get_value());
+  ASSERT_TRUE(apply_request(manifest).has_value());
+  ASSERT_TRUE(run_until([&] { return get_leases().find_address(kShopAddress) == nullptr; }, 10min));
+  agents[0].is_connected = true;
+
+  report_hold(agents[0], 1h);
+  ASSERT_TRUE(run_until([&] { return agents[0].last_update.long_hold_batch_id() == 1; }, 10s));
+  EXPECT_EQ(get_holds().get_hold_count(), 1U);
+
+  first_port = first_port < 32768 ? 49152 : 16384;
+  report_hold(agents[0], 1h);
+  EXPECT_EQ(agents[0].last_update.long_hold_batch_id(), 2U);
+  EXPECT_EQ(get_holds().get_hold_count(), 1U);
+}
+
 TEST_F(LongHoldLogTest, NeitherAWrongWallClockNorANewLeaderEndsAHoldEarly) {
   const MonotonicTime start_time = get_time();
   report_hold(agents[0], 8s);

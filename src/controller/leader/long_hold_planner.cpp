@@ -40,17 +40,18 @@ std::uint64_t find_permitted_bits(const ClusterState& state, HostId host_id, con
   const LeaseMap& leases = state.get_leases();
   const auto [address, first_port] = hold.group_endpoint;
   const AddressBlocks* const blocks = leases.find_address(address);
+  // An address that no gateway has keeps its probations, and all of its ports count as free.
+  const std::uint32_t block_size = blocks != nullptr ? blocks->block_size : kMinBlockSize;
   std::uint64_t port_bits = 0;
-  for (std::uint32_t port = first_port;
-       blocks != nullptr && port < first_port + LongHold::kGroupSize; port += blocks->block_size) {
-    const BlockKey key{address, static_cast<std::uint16_t>(port & -blocks->block_size)};
+  for (std::uint32_t port = first_port; port < first_port + LongHold::kGroupSize;
+       port += block_size) {
+    const BlockKey key{address, static_cast<std::uint16_t>(port & -block_size)};
     if (const Block* const block = leases.find_block(key);
-        block != nullptr && (block->state == BlockState::Free
-                                 ? leases.needs_probation(key, blocks->block_size)
-                                 : block->host_id == host_id || !block->host_id.is_valid() ||
-                                       is_moving_to_host(state, *block, host_id) ||
-                                       has_detached_owner(state, *block))) {
-      port_bits |= LongHold::make_port_bits(key.first_port, blocks->block_size);
+        block == nullptr || block->state == BlockState::Free
+            ? leases.needs_probation(key, block_size)
+            : block->host_id == host_id || !block->host_id.is_valid() ||
+                  is_moving_to_host(state, *block, host_id) || has_detached_owner(state, *block)) {
+      port_bits |= LongHold::make_port_bits(key.first_port, block_size);
     }
   }
   return port_bits & hold.port_bits;
