@@ -85,7 +85,7 @@ A virtual uplink reports each backlog as a loss, and any saturated host has real
 table, and a BPF array cannot have huge pages. The agent adds 0.9 µs for eight visits and the erasure of each record. Three times Open vSwitch and twice VPP
 both allow 3.2 µs, so they need expiry without sweeps, or tables that the kernel programs do not share.
 
-**Four threads** reach 2.7 times the rate of one. The profile shows no lock. Each record crosses between two CPUs, because the NIC's hash ignores
+**Four threads** reached 2.7 and 3.8 times the rate of one in the two undisturbed rounds, and the build before these changes 2.8 times. The profile shows no lock. Each record crosses between two CPUs, because the NIC's hash ignores
 the guest's thread, and the counter of the first-packet ring takes 3%. The forwarder without NAT scales worse, so the load generator may limit both. Open vSwitch completed
 450 connections a second with four queues, for a reason that was not found, and the benchmark now refuses that combination.
 
