@@ -87,6 +87,26 @@ TEST_F(FailedMoveTest, BlocksStayQuarantinedUntilTheDestinationHasReportedItsLon
   EXPECT_THAT(agents[1].view.get_config().failed_move_ids(), IsEmpty());
 }
 
+TEST_F(FailedMoveTest, AddressChangesGatewaysOnlyAfterThatReport) {
+  reboot_source();
+  const auto get_gateway_id = [this] {
+    return get_leases().find_address(kShopAddress)->gateway_id;
+  };
+  const GatewayId previous_id = get_gateway_id();
+  proto::ApplyRequest request;
+  proto::Gateway& other = *request.add_gateways() = manifest.gateways(0);
+  other.set_name("other");
+  proto::Gateway& shop = *request.add_gateways() = manifest.gateways(0);
+  shop.set_addresses(0, Ipv4Address(203, 0, 113, 9).get_value());
+  commit_request(request);
+
+  run_for(3 * kQuarantine);
+
+  EXPECT_EQ(get_gateway_id(), previous_id);
+  confirm_long_holds(1);
+  EXPECT_TRUE(run_until([&] { return get_gateway_id() != previous_id; }, 1s));
+}
+
 TEST_F(FailedMoveTest, BlocksAreNotReissuedBeforeThatReport) {
   fill_pool();
   reboot_source();

@@ -23,6 +23,18 @@ proto::LogRecord make_assignment(std::uint32_t address, const proto::Gateway* ga
   return record;
 }
 
+/// A reassignment erases the owners by which a failed move keeps its blocks quarantined (S13).
+bool awaits_long_holds(const ClusterState& state, const AddressBlocks& blocks) {
+  for (std::size_t index = 0; index < blocks.blocks.size(); ++index) {
+    if (const BlockKey key = blocks.get_key(index);
+        state.get_leases().find_block(key)->state == BlockState::Quarantined &&
+        state.awaits_long_holds(key)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool is_drain_complete(const LeaseMap& leases, const proto::AddressDrain& drain,
                        WallTime wall_time) {
   const AddressBlocks* blocks = leases.find_address(Ipv4Address(drain.address()));
@@ -119,7 +131,8 @@ std::vector<proto::LogRecord> AddressReconciler::plan_inactive_addresses(
     const proto::Gateway* next_gateway = resources.find_address_gateway(address.get_value());
     if (use == AddressUse::Draining) {
       draining_gateways.insert(blocks.gateway_id);
-    } else if (state.can_reassign_address(blocks, /*is_removal=*/next_gateway == nullptr)) {
+    } else if (state.can_reassign_address(blocks, /*is_removal=*/next_gateway == nullptr) &&
+               !awaits_long_holds(state, blocks)) {
       records.push_back(make_assignment(address.get_value(), next_gateway));
     } else {
       const Withdrawal new_withdrawal{state.get_revision(), current_time};
