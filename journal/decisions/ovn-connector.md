@@ -32,6 +32,28 @@ The agent therefore need not probe for the guest, which would also stop the fast
 tells it so. Its ARP queries do not cross the router, so the chassis's process sends the answer when a guest has arrived. `arp_proxy` would have
 answered before that, and switched an announced migration early.
 
+## Without a running connector
+
+**Address pairs and routes (N471).** A policy sees neither the sender's port nor its MAC address, and a match cannot negate `inport`. On the tenant's switch, an `allow` in the
+`from-lport` stage would override security groups, but they have no `to-lport` ACL for the router's port. There, one ACL for each switch drops the served addresses toward the internet, and
+one for each VM allows its own port. That also covers ports that the connector has not seen. The ACL of N546 stays, because no operator's ACL overrides it.
+A reply's policy requires the VM's address in `reg0`, where ovn-northd keeps the next hop. That register is no stable interface: if a version moves it, replies are dropped.
+With 1,000 ports on overloaded cores, in three alternating runs, a new port's first reply took 870, 1,369 and 1,390 ms before, and 621, 1,140 and 1,328 ms after. All flows after a start took
+2.3, 6.7 and 10.8 s before, and 9.7, 5.6 and 8.9 s after. The noise exceeds any difference. 10,000 ports were not measured again.
+
+**A port's next instance (N470) stays open.** Of OVN's rows only `neutron:device_id` tells it from a reboot or a migration, and no match reads an external ID.
+Only the first option was run. The others were rejected from ovn-nb(5), ovn-sb(5) and the agent's documented behavior.
+
+| Option | Result |
+| --- | --- |
+| The port's stateful security group | It drops the old replies once ovn-controller has released the port, on the same chassis and on another. A test shows it. It does not help a port that admits them as new connections. |
+| An ACL of ours that requires an established connection | Conntrack does not migrate, so a silent guest would lose its flows. |
+| The port, its MAC address, or the agent's ARP probe | The next instance has the same ones. |
+| `is_chassis_resident` | It is true again on the same chassis, and false at a migration's destination. |
+| `options:iface-id-ver` | It controls the VM's own binding, and whoever plugs the interface must set it. |
+| A lease that the chassis's process renews | It ends every flow of a chassis in a longer outage of that process, and an instance that arrives within the lease still gets the replies. |
+| The agent watches the guest's TAP as well as the veth | This could close it for kernel devices, though not for vhost-user. It needs a change of the agent, and was not built. |
+
 ## Where the setting is
 
 The first plan was a key in the router's `external_ids`. Neutron's `update_router` replaces that whole column, so a tenant who renames a router would have

@@ -102,19 +102,74 @@ def test_port_on_another_instance_gets_no_reply_without_the_connector(region):
         assert_fixed(not any(captures_reply(guest, flow) for _ in range(10)), "the new instance received a reply")
 
 
-@mark_known_bug("N471", "until the central process has seen it, a new address pair can use a neighbor's NAT port")
-def test_new_address_pair_cannot_use_a_neighbors_nat_without_the_connector(region):
+def add_security_group(*guests):
+    """Like Neutron's default, it is stateful and allows only egress."""
+    group = f"pg_{uuid.uuid4().hex}"
+    guests[0].region.run_nbctl(f"""pg-add {group} {" ".join(guest.name for guest in guests)}
+        acl-add {group} from-lport 1001 'inport == @{group} && ip' drop
+        acl-add {group} to-lport 1001 'outport == @{group} && ip' drop
+        acl-add {group} from-lport 1002 'inport == @{group} && ip4' allow-related""")
+    guests[0].region.wait_for_chassis()
+
+
+@pytest.mark.parametrize("host", ["host-0", "host-1"])
+def test_security_group_drops_the_previous_instances_replies_without_the_connector(region, host):
+    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    add_security_group(guest)
+    flow = open_flow(guest)
+
+    with region.interrupt_processes("paused", *CONNECTORS):
+        guest.unplug_interface("host-0")
+        wait_until(lambda: region.run_nbctl(f"lsp-get-up {guest.name}") == "down")
+        attach_instance(guest)
+        guest.bind_port(host)
+        guest.plug_interface(host)
+        guest.host = host  # The previous interface is gone.
+        guest.select_host(host)
+        wait_for_ping(guest, "10.0.0.1")
+        region.wait_for_chassis()
+        assert not any(captures_reply(guest, flow) for _ in range(3))
+
+
+@pytest.mark.parametrize("is_new_port, has_security_group", [(False, False), (False, True), (True, False)],
+                         ids=["known-port", "security-group", "new-port"])
+def test_new_address_pair_cannot_use_a_neighbors_nat_without_the_connector(region, is_new_port, has_security_group):
     router = Router(region, "shop")
-    neighbor, guest = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    neighbor, guest, peer = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6"), Guest(router, "10.0.1.5")
+    if has_security_group:
+        add_security_group(neighbor, guest)
+    flow = open_flow(neighbor)
+
+    with region.interrupt_processes("paused", "central"):
+        if is_new_port:
+            guest = Guest(router, "10.0.0.7")
+        region.run_nbctl(
+            f"lsp-set-port-security {guest.name} '{guest.mac_address} {guest.address} {neighbor.address}'")
+        guest.namespace.run_script(f"ip address add {neighbor.address}/32 dev eth0")
+        region.wait_for_chassis()
+        spoofed, receiver = create_flow(guest), peer.create_socket()
+        spoofed.client.bind((neighbor.address, 0))
+        receiver.bind((peer.address, 9))
+
+        wait_until(lambda: spoofed.client.sendto(b"east", (peer.address, 9)) and receive_token(receiver, b"east", 0.3))
+        assert not any(spoofed.passes_request() for _ in range(3))
+        wait_until(flow.passes_both)
+
+
+def test_new_route_through_a_neighbor_gets_no_reply_without_the_connector(region):
+    router = Router(region, "shop")
+    guest, neighbor = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    flow = open_flow(guest)
     open_flow(neighbor)
 
     with region.interrupt_processes("paused", "central"):
-        region.run_nbctl(f"lsp-set-port-security {guest.name} '{guest.mac_address} 10.0.0.6 {neighbor.address}'")
-        guest.namespace.run_script(f"ip address add {neighbor.address}/32 dev eth0")
+        region.run_nbctl(f"""lsp-set-port-security {neighbor.name}
+            lr-route-add {router.name} {guest.address}/32 {neighbor.address}""")
         region.wait_for_chassis()
-        spoofed = create_flow(guest)
-        spoofed.client.bind((neighbor.address, 0))
-        assert_fixed(not any(spoofed.passes_request() for _ in range(20)), "the request took the neighbor's NAT port")
+        wait_until(lambda: not captures_reply(guest, flow))
+        assert not any(captures_reply(neighbor, flow) for _ in range(3))
+        region.run_nbctl(f"lr-route-del {router.name} {guest.address}/32")
+        wait_until(lambda: captures_reply(guest, flow))
 
 
 def test_route_through_a_neighbor_gets_no_reply(region):

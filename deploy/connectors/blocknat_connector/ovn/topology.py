@@ -4,6 +4,7 @@ import bisect
 import collections
 import dataclasses
 import ipaddress
+import itertools
 import json
 import re
 import uuid
@@ -47,6 +48,7 @@ class GuestPort:
     addresses: tuple[str, ...]
     router_ports: tuple[str, ...]
     device_id: str = ""
+    router_mac_addresses: tuple[str, ...] = ()
 
     @property
     def guest_id(self) -> str:
@@ -73,8 +75,8 @@ class Topology:
     exemptions: set[str] = dataclasses.field(default_factory=set)
     # Sources in `subnets` that are not one guest port's, and so stay with OVN.
     unserved_sources: set[str] = dataclasses.field(default_factory=set)
-    # Matches the packets that the router sends to a VM's own switch.
-    reply_matches: set[str] = dataclasses.field(default_factory=set)
+    # For each switch, the ports whose addresses take the NAT, and the match for its packets to the internet.
+    source_checks: dict[uuid.UUID, tuple[list[uuid.UUID], str]] = dataclasses.field(default_factory=dict)
     # For each port whose port security lets it use a neighbor's address, matches such packets to the internet.
     guard_matches: dict[uuid.UUID, str] = dataclasses.field(default_factory=dict)
     warnings: list[str] = dataclasses.field(default_factory=list)
@@ -113,7 +115,7 @@ class TopologyReader:
                 for switch_id in self.find_switches(port):
                     ports_by_switch[switch_id].append(port)
         for switch_id, switch in self.northbound.get_rows("Logical_Switch", list(ports_by_switch)).items():
-            self.read_switch(switch, ports_by_switch[switch_id])
+            self.read_switch(switch_id, switch, ports_by_switch[switch_id])
         self.reject_shared_addresses()
         return self.topology
 
@@ -165,40 +167,44 @@ class TopologyReader:
                 port_match = f" && {protocol}.src == {int(port)}" if port.isdecimal() else ""
                 self.topology.exemptions |= {f"ip4.src == {source}{port_match}" for source in parse_networks([address])}
 
-    def read_switch(self, switch: Row, router_ports: list[Row]) -> None:
+    def read_switch(self, switch_id: uuid.UUID, switch: Row, router_ports: list[Row]) -> None:
         subnets = [network for port in router_ports for network in parse_networks(port["networks"])]
-        if not subnets:
+        mac_addresses = tuple(sorted(port["mac"] for port in router_ports if MAC_PATTERN.fullmatch(port["mac"])))
+        if not (subnets and mac_addresses):
             return
         self.topology.subnets |= set(map(str, subnets))
-        self.topology.reply_matches |= {
-            f"outport == {json.dumps(port['name'])} && eth.src == {mac_address} && ip4.dst == {network}"
-            for port in router_ports for mac_address in list_mac_addresses([port])
-            for network in parse_networks(port["networks"])}
         ranges = [range(int(subnet.network_address), int(subnet.broadcast_address) + 1) for subnet in subnets]
         router_port_names = tuple(sorted(port["name"] for port in router_ports))
         rerouted_prefixes = [prefix for prefix in self.route_prefixes
                              if any(prefix != subnet and prefix.subnet_of(subnet) for subnet in subnets)]
-        served_numbers: list[int] = []
+        served_numbers: dict[uuid.UUID, list[int]] = {}
         unconfined_ports: dict[uuid.UUID, Row] = {}
         for row_id, port in self.northbound.get_rows("Logical_Switch_Port", switch["ports"]).items():
             addresses = {address: number for text in port["addresses"] + port["dynamic_addresses"]
                          for number, address in parse_addresses(text) if any(number in numbers for numbers in ranges)}
             guest_port = GuestPort(row_id, port["name"], (port["parent_name"] or [port["name"]])[0], tuple(addresses),
-                                   router_port_names, port["external_ids"].get(DEVICE_ID_KEY, ""))
+                                   router_port_names, port["external_ids"].get(DEVICE_ID_KEY, ""), mac_addresses)
             if port["type"] == "" and addresses and self.is_servable(guest_port, rerouted_prefixes):
                 self.topology.guest_ports.append(guest_port)
-                served_numbers += [number for address, number in addresses.items()
-                                   if f"ip4.src == {address}/32" not in self.topology.exemptions]
+                served_numbers[row_id] = [number for address, number in addresses.items()
+                                          if f"ip4.src == {address}/32" not in self.topology.exemptions]
             else:
                 self.topology.unserved_sources.update(f"{address}/32" for address in addresses)
             if port["type"] == "" and (port["port_security"] != port["addresses"] or not addresses):
                 unconfined_ports[row_id] = port
-        self.read_address_pairs(unconfined_ports, sorted(served_numbers), subnets, router_ports)
+        destinations = subtract_networks([ALL_ADDRESSES], self.connected_networks + self.route_prefixes)
+        is_egress = f"eth.dst == {format_set(mac_addresses)} && ip4.dst == {format_set(destinations)}"
+        if destinations:
+            self.topology.source_checks[switch_id] = (
+                [row_id for row_id, numbers in served_numbers.items() if numbers], is_egress)
+        self.read_address_pairs(unconfined_ports, sorted(itertools.chain(*served_numbers.values())), subnets,
+                                is_egress if destinations else None)
 
     def read_address_pairs(self, ports: dict[uuid.UUID, Row], served_numbers: list[int],
-                           subnets: list[ipaddress.IPv4Network], router_ports: list[Row]) -> None:
+                           subnets: list[ipaddress.IPv4Network], is_egress: str | None) -> None:
         """The router no longer knows a packet's port, so it would pass a neighbor's address to that neighbor's NAT
-        port. `served_numbers` are the sorted addresses that have one."""
+        port. `served_numbers` are the sorted addresses that have one. `is_egress` matches the switch's packets to the
+        internet, and is None if there are none."""
         def is_served(network: ipaddress.IPv4Network) -> bool:
             return (bisect.bisect_left(served_numbers, int(network.network_address))
                     != bisect.bisect_right(served_numbers, int(network.broadcast_address)))
@@ -214,13 +220,10 @@ class TopologyReader:
                                                   and any(map(network.overlaps, subnets)) and network != ALL_ADDRESSES)
             if any(map(is_served, allowed)):
                 guarded_ports[row_id] = own_networks
-        mac_addresses = list_mac_addresses(router_ports)
-        if not (guarded_ports and mac_addresses and (
-                destinations := subtract_networks([ALL_ADDRESSES], self.connected_networks + self.route_prefixes))):
+        if not (guarded_ports and is_egress):
             return
         sources = subtract_networks(subnets, (network for network in parse_networks(self.topology.unserved_sources)
                                               if not is_served(network)))
-        is_egress = f"eth.dst == {format_set(mac_addresses)} && ip4.dst == {format_set(destinations)}"
         for row_id, own_networks in guarded_ports.items():
             if foreign_sources := subtract_networks(sources, own_networks):
                 self.topology.guard_matches[row_id] = f"{is_egress} && ip4.src == {format_set(foreign_sources)}"
@@ -253,7 +256,3 @@ class TopologyReader:
 
 def is_gateway_port(router_port: Row) -> bool:
     return bool(router_port["gateway_chassis"] or router_port["ha_chassis_group"])
-
-
-def list_mac_addresses(router_ports: list[Row]) -> list[str]:
-    return [port["mac"] for port in router_ports if MAC_PATTERN.fullmatch(port["mac"])]

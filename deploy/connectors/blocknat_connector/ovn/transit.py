@@ -5,6 +5,7 @@
 A NAT port is a localport, so the packets stay on the VM's chassis. The policy that leads to it, and the ACL that passes
 its replies, name the VM by the address set of a port group with that port alone. OVN empties the set in the transaction
 that deletes the port or changes its address. So no state of the connector can pass a reply to a successor (P1).
+Likewise, only that port may send the address toward the NAT, and a reply's next hop must be the VM itself.
 """
 
 import collections
@@ -21,7 +22,9 @@ from blocknat_connector.ovn.topology import (MAX_PORT_COUNT, TRANSIT_NETWORK, Gu
 
 # These are the lowest, so that the operator's own policies prevail.
 DROP_PRIORITY, ALLOW_PRIORITY, REROUTE_PRIORITY, EXEMPTION_PRIORITY = range(1, 5)
-MAX_ACL_PRIORITY = 32767
+SOURCE_DROP_PRIORITY, SOURCE_ALLOW_PRIORITY, MAX_ACL_PRIORITY = 0, 1, 32767
+# Where ovn-northd's routing stage leaves the IPv4 next hop for the policies.
+NEXT_HOP_REGISTER = "reg0"
 ROUTER_ADDRESS, UNUSED_NEXT_HOP = str(TRANSIT_NETWORK[1]), str(TRANSIT_NETWORK[2])
 # For each table, the table and the column that refer to its rows.
 PARENT_COLUMNS = {
@@ -133,6 +136,14 @@ class Transit:
         def add_acl(priority: int, match: str, action: str) -> None:
             rows["ACL"].append({"direction": "from-lport", "priority": priority, "match": match, "action": action})
 
+        def add_group(group_name: str, port_ids: list[uuid.UUID], direction: str, priority: int, match: str,
+                      action: str) -> None:
+            """The group's ACL applies on the switch of its ports."""
+            acl = NewRow("ACL", {"direction": direction, "priority": priority, "match": match, "action": action})
+            rows["Port_Group"].append({"name": group_name, "ports": sorted(port_ids), "acls": acl,
+                                       "external_ids": owner | {GUARD_KEY: hashlib.sha256(match.encode()).hexdigest()}})
+
+        next_hops = self.assign_next_hops(topology)
         rows["Logical_Router_Port"].append(
             {"name": name, "mac": ROUTER_MAC_ADDRESS, "networks": [f"{ROUTER_ADDRESS}/{TRANSIT_NETWORK.prefixlen}"]})
         rows["Logical_Switch_Port"].append({"name": f"{name}-peer", "type": "router", "addresses": ["router"],
@@ -142,16 +153,19 @@ class Transit:
         add_acl(1, "eth.type == 0x800 || eth.type == 0x806", "drop")
         add_acl(2, f'inport == "{name}-peer"', "allow")
         add_policy(DROP_PRIORITY, f'ip4 && outport == "{name}"', "drop")
-        # Another network with the same addresses may replace a VM's.
         add_policy(DROP_PRIORITY, f'ip4 && inport == "{name}"', "drop")
-        for match in topology.reply_matches:
-            add_policy(ALLOW_PRIORITY, f'inport == "{name}" && {match}', "allow")
+        # A match cannot negate `inport`, so each VM's own ACL overrides this one. Security groups have no to-lport ACL
+        # for a router's port, so neither overrides them.
+        served_ids = {port.row_id for port in next_hops}
+        for switch_id, (port_ids, match) in topology.source_checks.items():
+            if port_ids := list(served_ids.intersection(port_ids)):
+                group_name = f"blocknat_sources_{self.router_id.hex}_{switch_id.hex}"
+                add_group(group_name, port_ids, "to-lport", SOURCE_DROP_PRIORITY,
+                          f"{match} && ip4.src == ${group_name}_ip4", "drop")
         for port_id, match in topology.guard_matches.items():
             group_name = f"blocknat_guard_{self.router_id.hex}_{port_id.hex}"
-            acl = NewRow("ACL", {"direction": "from-lport", "priority": MAX_ACL_PRIORITY, "action": "drop",
-                                 "match": f"inport == @{group_name} && {match}"})
-            rows["Port_Group"].append({"name": group_name, "ports": [port_id], "acls": acl,
-                                       "external_ids": owner | {GUARD_KEY: hashlib.sha256(match.encode()).hexdigest()}})
+            add_group(group_name, [port_id], "from-lport", MAX_ACL_PRIORITY, f"inport == @{group_name} && {match}",
+                      "drop")
         if topology.uplinks:
             is_uplink = f"outport == {format_ports(topology.uplinks)}"
             if topology.subnets:  # A new port must not bypass the gateway's rules through OVN's SNAT.
@@ -160,15 +174,21 @@ class Transit:
                 add_policy(ALLOW_PRIORITY, f"{is_uplink} && ip4.src == {source}", "allow")
             for exemption in topology.exemptions:
                 add_policy(EXEMPTION_PRIORITY, f"{is_uplink} && {exemption}", "allow")
-        for port, next_hop in self.assign_next_hops(topology).items():
+        for port, next_hop in next_hops.items():
             nat_port_name, address_set = make_nat_port_name(port), f"${port.group_name}_ip4"
-            rows["Port_Group"].append({"name": port.group_name, "ports": [port.row_id], "external_ids": owner})
+            router_ports, mac_addresses = format_ports(port.router_ports), format_set(port.router_mac_addresses)
+            add_group(port.group_name, [port.row_id], "to-lport", SOURCE_ALLOW_PRIORITY,
+                      f"inport == @{port.group_name} && eth.dst == {mac_addresses} && ip4.src == {address_set}",
+                      "allow")
             rows["Logical_Switch_Port"].append({
                 "name": nat_port_name, "type": "localport", "options": {},
                 "addresses": [f"{get_gateway_mac_address(port.addresses[0])} {next_hop}"],
                 "external_ids": owner | {GUEST_ID_KEY: port.guest_id, ADDRESS_KEY: port.addresses[0],
                                          IFACE_ID_KEY: port.iface_id}})
-            add_policy(REROUTE_PRIORITY, f"inport == {format_ports(port.router_ports)} && {is_egress} && "
-                                         f"ip4.src == {address_set}", "reroute", next_hop)
+            add_policy(REROUTE_PRIORITY, f"inport == {router_ports} && {is_egress} && ip4.src == {address_set}",
+                       "reroute", next_hop)
+            # Another network with the same addresses may replace the VM's, or a route may lead them to a neighbor.
+            add_policy(ALLOW_PRIORITY, f'inport == "{name}" && outport == {router_ports} && eth.src == {mac_addresses} '
+                                       f"&& ip4.dst == {address_set} && {NEXT_HOP_REGISTER} == {address_set}", "allow")
             add_acl(2, f'inport == "{nat_port_name}" && ip4.dst == {address_set}', "allow")
         return [(table, row) for table, table_rows in rows.items() for row in table_rows]
