@@ -9,8 +9,6 @@ from dev_cluster import can_create_namespaces, remove_write_ahead_logs
 
 # A daemon that a test starts without the launcher leaves nothing in the machine's own /run and /sys/fs/bpf.
 os.environ.update(BLOCKNAT_PIN_DIRECTORY="/dev/null/pins", BLOCKNAT_MEMORY_FILE="/dev/null/memory")
-# An audit run is inconclusive if its daemons wait for a CPU for too long.
-CPUS_PER_AUDIT_RUN = 10
 
 
 @pytest.fixture(autouse=True)
@@ -35,21 +33,13 @@ def find_shared_fixture_group(item):
     return "-".join([item.path.stem, *(str(indexes[name]) for name in sorted(shared_names & indexes.keys()))])
 
 
-def is_audit_run(item):
-    return item.path.parent.name == "audit" and item.path.name != "test_checks.py"
-
-
 @pytest.hookimpl(hookwrapper=True)
 def pytest_collection_modifyitems(items):
-    """Keeps each shared cluster on one xdist worker, and limits the number of concurrent audit runs."""
-    audit_group_count = max(1, len(os.sched_getaffinity(0)) // CPUS_PER_AUDIT_RUN)
-    for index, item in enumerate(filter(is_audit_run, items)):
-        item.add_marker(pytest.mark.xdist_group(f"audit-{index % audit_group_count}"))
+    """Keeps each shared cluster on one xdist worker."""
     for item in items:
-        if not is_audit_run(item) and (group := find_shared_fixture_group(item)):
+        if group := find_shared_fixture_group(item):
             item.add_marker(pytest.mark.xdist_group(group))
     yield
-    items.sort(key=lambda item: not is_audit_run(item))  # These groups are the longest.
 
 
 def pytest_runtest_protocol(item, nextitem):

@@ -72,7 +72,8 @@ destination, which the router now turns off. That was not confirmed.
 ## Audit runs beside each other
 
 CI's failed audit ([N570](../bugs/tests/N570-audit-binding-across-a-reboot.md)) was also stalled for 23% of its time, against a limit of 25%. The runs were spread over the
-test order, but each keeps its worker for a minute, so most workers soon had one. They now form one serial group for each ten CPUs.
+test order, but each keeps its worker for a minute, so most workers soon had one. Limiting them to three at a time removed their waits for a CPU, but that was the
+wrong cause: in the next full run, the stalls were still 5 to 26%, nearly all of them waits for the routing lock that the other tests' clusters take. The audit is now a stage of its own, whose six concurrent runs were stalled for 0 to 3%, once.
 
 ## A flood beside a steady VM
 
