@@ -71,3 +71,22 @@ hypervisor, wait until 170 others have had as much. That explanation is inferred
 | With the backlog timer corrected (cpu-starvation.md) and a sixth CPU for the borders | 13 / 49 / 84 |
 
 Agents of the first and the later runs cost the same side by side, so the host accounts for that difference. No change gave the agents idle time.
+
+# Release 0.3.0 on separate machines
+
+## Questions, written before the runs
+
+1. Does the deployed path (a process per host, TAP guests, XDP borders) carry 1.5 million connections/s through a zone's loss and
+   return, 100 emptied hosts, 100 crashed agents and a restart of all controllers?
+2. Do 10,000 agent processes and 48 borders resync in time under traffic, and is the rate per machine level up to 5 million connections/s?
+
+Neither fits 32 cores. One run each of 12 and 24 hosts at 500 connections/s, on two CPUs of a busy machine, gave these costs:
+
+| | Cores per host: NAT; simulator | Cores for all hosts | Machines of 8 cores at 70% load |
+| --- | --- | --- | --- |
+| 1: TAP guests | 0.047; 0.045 | 276 | 50 |
+| 2: datagram path | 0.015; 0.007, and about 0.014 for switches and tunnels in the earlier runs | 360 | 64 |
+
+Each controller and border needs its own machine, and the routers about one core per 30,000 connections/s. That makes about 620 and 1,050 cores.
+A sixteenth of the first region (one border, 188 hosts, 42 cores) comes first. It shows what the network carries without the NAT, and
+whether the simulator's single threads around one border carry 710,000 packets/s.
