@@ -38,6 +38,10 @@ enum class Feature : std::uint8_t {
   OperatorPolicy = 16,
   /// The state has address pools, whose prefixes borders announce.
   AddressPools = 17,
+  /// Agents apply Gateway.endpoint_independent_mapping, and their tables may have mapping records.
+  EndpointIndependentMapping = 18,
+  /// Controllers and agents keep the addresses of Gateway.source_rules for their destinations.
+  SourceRules = 19,
 };
 
 struct FeatureDefinition {
@@ -65,6 +69,13 @@ inline constexpr FeatureDefinition kFeatureDefinitions[] = {
      .concerns_borders = true,
      .concerns_agents = true},
     {.feature = Feature::AddressPools, .name = "address_pools", .concerns_borders = true},
+    {.feature = Feature::EndpointIndependentMapping,
+     .name = "endpoint_independent_mapping",
+     .concerns_agents = true},
+    {.feature = Feature::SourceRules,
+     .name = "source_rules",
+     .concerns_borders = true,
+     .concerns_agents = true},
 };
 
 constexpr std::uint64_t to_mask(Feature feature) {
