@@ -41,6 +41,9 @@ A reply's policy requires the VM's address in `reg0`, where ovn-northd keeps the
 With 1,000 ports on overloaded cores, in three alternating runs, a new port's first reply took 870, 1,369 and 1,390 ms before, and 621, 1,140 and 1,328 ms after. All flows after a start took
 2.3, 6.7 and 10.8 s before, and 9.7, 5.6 and 8.9 s after. The noise exceeds any difference. 10,000 ports were not measured again.
 
+**The router's match must imply the switch's (N577).** A second ACL for multicast frames would have left ignored routes and load balancers open. Each policy toward a NAT port
+instead requires the router's MAC address, and two policies for each router keep back the destinations that the ACL omits.
+
 **A port's next instance (N470) stays open.** Of OVN's rows only `neutron:device_id` tells it from a reboot or a migration, and no match reads an external ID.
 Only the first option was run. The others were rejected from ovn-nb(5), ovn-sb(5) and the agent's documented behavior.
 

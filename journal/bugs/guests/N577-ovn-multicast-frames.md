@@ -1,16 +1,15 @@
-# N577: a multicast frame passes OVN's source checks (open)
+# N577: a multicast frame passed OVN's source checks
 
-A tester, a model, found this in the fix of [N471](N471-ovn-address-pair-without-connector.md), with every process running. It has no test in the repository.
+**Found** by a tester, a model, in the fix of [N471](N471-ovn-address-pair-without-connector.md), before any release. A neighbor without port security, or with an
+address pair, sent a VM's address to the MAC address 01:00:5e:01:02:03. The packet took that VM's NAT, and the VM got the replies (P1).
 
-**Steps.**
+**Cause.** The switch checks the sender, and the router chooses the NAT port. The router's match was wider than the switch's in three ways, of which the test found the last two:
 
-1. Put `owner` (10.0.0.5) and `neighbor` (10.0.0.6) on one switch and chassis. Open a UDP flow from `owner`, and suspend `neighbor`.
-2. Add 10.0.0.5 to `neighbor`'s port security. A pair of 0.0.0.0/0, or no port security, has the same effect.
-3. From `neighbor`, send a request of that flow from 10.0.0.5 to the MAC address 01:00:5e:01:02:03.
+- It accepts multicast frames.
+- It ignores some static routes, such as one whose next hop is unreachable, but the switch exempted their prefixes.
+- Its load balancer can translate a local destination to one on the internet.
 
-The server gets it from `owner`'s public endpoint. Without a security group, `owner` gets the replies (P1). `neighbor` gets none. Unicast and broadcast
-frames, and pairs on another chassis or subnet, were dropped.
+**Fix.** The policy toward a NAT port requires the router's MAC address. Packets to an exempted prefix, and translated ones, stay with OVN, or are dropped without an uplink.
+A floating IP's VM is also checked on a router without an uplink, where it takes the NAT.
 
-**Cause.** `is_egress` in `topology.py` matches only the router's MAC addresses, but the router accepts multicast frames too.
-
-**Tried by hand.** A `to-lport` ACL that drops `outport == ROUTER_PORT && eth.mcast && ip4.dst == DESTINATIONS` stopped it, and egress continued.
+**Test.** `test_only_a_guests_own_port_reaches_its_nat_port`, which also sends broadcast and unknown unicast frames.

@@ -1,5 +1,8 @@
 """No reply reaches another guest (P1), and flows survive, whatever happens to the connector or the databases."""
 
+import select
+import socket
+import time
 import uuid
 
 import pytest
@@ -11,6 +14,8 @@ from ovn_flows import captures_reply, create_flow, open_flow, wait_for_ping
 from ovn_region import CONNECTOR, PUBLIC_ADDRESSES, Guest, Router
 
 CONNECTORS = ("central", "chassis-host-0", "chassis-host-1")
+ETH_P_ALL = 3
+TRANSIT_MAC_ADDRESS = "02:63:00:00:00:01"
 
 
 def test_tenants_with_the_same_addresses_get_their_own_replies(region):
@@ -114,7 +119,8 @@ def add_security_group(*guests):
 
 @pytest.mark.parametrize("host", ["host-0", "host-1"])
 def test_security_group_drops_the_previous_instances_replies_without_the_connector(region, host):
-    guest = Guest(Router(region, "shop"), "10.0.0.5")
+    router = Router(region, "shop")
+    guest, peer = Guest(router, "10.0.0.5"), Guest(router, "10.0.1.5")
     add_security_group(guest)
     flow = open_flow(guest)
 
@@ -126,7 +132,7 @@ def test_security_group_drops_the_previous_instances_replies_without_the_connect
         guest.plug_interface(host)
         guest.host = host  # The previous interface is gone.
         guest.select_host(host)
-        wait_for_ping(guest, "10.0.0.1")
+        wait_for_ping(guest, peer.address)  # With the kernel's datapath, the group drops the router's own reply.
         region.wait_for_chassis()
         assert not any(captures_reply(guest, flow) for _ in range(3))
 
@@ -154,6 +160,62 @@ def test_new_address_pair_cannot_use_a_neighbors_nat_without_the_connector(regio
         wait_until(lambda: spoofed.client.sendto(b"east", (peer.address, 9)) and receive_token(receiver, b"east", 0.3))
         assert not any(spoofed.passes_request() for _ in range(3))
         wait_until(flow.passes_both)
+
+
+def reaches_nat_port(sender, owner, destination):
+    """Returns whether a datagram of `sender`, from the address of `owner`, arrives at any agent's device."""
+    client, token = sender.create_socket(), uuid.uuid4().bytes
+    client.bind((owner.address, 0))
+    with sender.region.namespaces[sender.host].call(
+            lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))) as capture:
+        for _ in range(3):
+            client.sendto(token, (destination, 9))
+        deadline = time.monotonic() + 0.5
+        while select.select([capture], [], [], max(deadline - time.monotonic(), 0))[0]:
+            frame = capture.recv(2000)
+            if token in frame and frame[6:12].hex(":") == TRANSIT_MAC_ADDRESS:
+                return True
+    return False
+
+
+@pytest.mark.parametrize("has_uplink", [True, False], ids=["uplink", "no-uplink"])
+def test_only_a_guests_own_port_reaches_its_nat_port(region, has_uplink):
+    router = Router(region, "shop", has_uplink)
+    owner, neighbor = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
+    open_flow(owner)
+    open_flow(neighbor)
+    region.run_nbctl(f"lsp-set-port-security {neighbor.name}")
+    neighbor.namespace.run_script(f"ip address add {owner.address}/32 dev eth0")
+    wait_until(lambda: reaches_nat_port(owner, owner, "198.51.100.1"))
+    passed_cases = []
+
+    def try_case(name, destination="198.51.100.1"):
+        region.wait_for_chassis()
+        if reaches_nat_port(neighbor, owner, destination):
+            passed_cases.append(name)
+
+    for mac_address in "01:00:5e:01:02:03", "33:33:00:00:00:01", "ff:ff:ff:ff:ff:ff", "02:00:00:00:00:99":
+        neighbor.namespace.run_script(f"ip neighbor replace 10.0.0.1 lladdr {mac_address} dev eth0")
+        try_case(mac_address)
+    neighbor.namespace.run_script("ip neighbor delete 10.0.0.1 dev eth0")
+    wait_for_ping(neighbor, "10.0.0.1")
+
+    # The connector reads this route, but the router ignores it, because no port leads to its next hop.
+    region.run_nbctl(f"lr-route-add {router.name} 192.0.2.0/24 172.16.0.1")
+    open_flow(Guest(router, "10.0.0.8"))  # The connector has then read the route.
+    try_case("ignored route", "192.0.2.1")
+    region.run_nbctl(f"lr-route-del {router.name} 192.0.2.0/24")
+
+    if has_uplink:
+        region.run_nbctl(f"""lb-add lb-{router.id} {router.snat_address}:9 198.51.100.1:9 udp
+            lr-lb-add {router.name} lb-{router.id}""")
+        try_case("load balancer", router.snat_address)
+    region.run_nbctl(f"lr-nat-add {router.name} dnat {region.allocate_provider_address()} {owner.address}")
+    open_flow(Guest(router, "10.0.0.7"))  # The connector has then read the floating IP.
+    try_case("floating IP")
+    try_case("floating IP, to the transit network", "169.254.64.3")
+
+    assert passed_cases == []
 
 
 def test_new_route_through_a_neighbor_gets_no_reply_without_the_connector(region):

@@ -71,6 +71,8 @@ class Topology:
     has_default_route: bool = False
     # The router ports that lead to the internet.
     uplinks: set[str] = dataclasses.field(default_factory=set)
+    # The destinations that `source_checks` omit, which therefore never take the NAT.
+    local_destinations: set[str] = dataclasses.field(default_factory=set)
     # OVN match expressions for packets that stay with OVN although they come from a guest port.
     exemptions: set[str] = dataclasses.field(default_factory=set)
     # Sources in `subnets` that are not one guest port's, and so stay with OVN.
@@ -148,10 +150,7 @@ class TopologyReader:
                             if is_gateway_port(port) or not self.has_guests(port)}
         self.topology.uplinks = set(uplinks)
         self.route_prefixes = [prefix for prefix, _ in routes if prefix.prefixlen != 0]
-        destinations = [network for port in uplinks.values() for network in parse_networks(port["networks"])]
-        destinations += [prefix for prefix, route in routes if prefix.prefixlen != 0
-                         and any(port["name"] in uplinks for port in self.find_output_ports(route))]
-        self.topology.exemptions |= {f"ip4.dst == {destination}" for destination in destinations}
+        self.topology.local_destinations = set(map(str, self.connected_networks + self.route_prefixes))
 
     def read_translations(self, router: Row) -> None:
         """The replies of a floating IP or a load balancer must pass OVN's reverse translation."""
@@ -177,6 +176,8 @@ class TopologyReader:
         router_port_names = tuple(sorted(port["name"] for port in router_ports))
         rerouted_prefixes = [prefix for prefix in self.route_prefixes
                              if any(prefix != subnet and prefix.subnet_of(subnet) for subnet in subnets)]
+        # Only packets toward an uplink are exempt.
+        exemptions = self.topology.exemptions if self.topology.uplinks and self.topology.has_default_route else set()
         served_numbers: dict[uuid.UUID, list[int]] = {}
         unconfined_ports: dict[uuid.UUID, Row] = {}
         for row_id, port in self.northbound.get_rows("Logical_Switch_Port", switch["ports"]).items():
@@ -187,7 +188,7 @@ class TopologyReader:
             if port["type"] == "" and addresses and self.is_servable(guest_port, rerouted_prefixes):
                 self.topology.guest_ports.append(guest_port)
                 served_numbers[row_id] = [number for address, number in addresses.items()
-                                          if f"ip4.src == {address}/32" not in self.topology.exemptions]
+                                          if f"ip4.src == {address}/32" not in exemptions]
             else:
                 self.topology.unserved_sources.update(f"{address}/32" for address in addresses)
             if port["type"] == "" and (port["port_security"] != port["addresses"] or not addresses):

@@ -6,6 +6,9 @@ A NAT port is a localport, so the packets stay on the VM's chassis. The policy t
 its replies, name the VM by the address set of a port group with that port alone. OVN empties the set in the transaction
 that deletes the port or changes its address. So no state of the connector can pass a reply to a successor (P1).
 Likewise, only that port may send the address toward the NAT, and a reply's next hop must be the VM itself.
+
+The switch checks the sender, because the router no longer knows it. So the policies lead to a NAT port only the packets
+that the switch has checked: those to the router's MAC address whose destination is not local and was not translated.
 """
 
 import collections
@@ -154,6 +157,9 @@ class Transit:
         add_acl(2, f'inport == "{name}-peer"', "allow")
         add_policy(DROP_PRIORITY, f'ip4 && outport == "{name}"', "drop")
         add_policy(DROP_PRIORITY, f'ip4 && inport == "{name}"', "drop")
+        add_policy(EXEMPTION_PRIORITY, f'ip4 && outport == "{name}" && ct.dnat', "drop")
+        add_policy(EXEMPTION_PRIORITY, f'outport == "{name}" && ip4.dst == '
+                                       f"{format_set(topology.local_destinations | {str(TRANSIT_NETWORK)})}", "drop")
         # A match cannot negate `inport`, so each VM's own ACL overrides this one. Security groups have no to-lport ACL
         # for a router's port, so neither overrides them.
         served_ids = {port.row_id for port in next_hops}
@@ -172,7 +178,8 @@ class Transit:
                 add_policy(DROP_PRIORITY, f"{is_uplink} && ip4.src == {format_set(topology.subnets)}", "drop")
             for source in topology.unserved_sources:
                 add_policy(ALLOW_PRIORITY, f"{is_uplink} && ip4.src == {source}", "allow")
-            for exemption in topology.exemptions:
+            for exemption in (*topology.exemptions, "ip4 && ct.dnat",
+                              f"ip4.dst == {format_set(topology.local_destinations)}"):
                 add_policy(EXEMPTION_PRIORITY, f"{is_uplink} && {exemption}", "allow")
         for port, next_hop in next_hops.items():
             nat_port_name, address_set = make_nat_port_name(port), f"${port.group_name}_ip4"
@@ -185,8 +192,8 @@ class Transit:
                 "addresses": [f"{get_gateway_mac_address(port.addresses[0])} {next_hop}"],
                 "external_ids": owner | {GUEST_ID_KEY: port.guest_id, ADDRESS_KEY: port.addresses[0],
                                          IFACE_ID_KEY: port.iface_id}})
-            add_policy(REROUTE_PRIORITY, f"inport == {router_ports} && {is_egress} && ip4.src == {address_set}",
-                       "reroute", next_hop)
+            add_policy(REROUTE_PRIORITY, f"inport == {router_ports} && eth.dst == {mac_addresses} && {is_egress} "
+                                         f"&& ip4.src == {address_set}", "reroute", next_hop)
             # Another network with the same addresses may replace the VM's, or a route may lead them to a neighbor.
             add_policy(ALLOW_PRIORITY, f'inport == "{name}" && outport == {router_ports} && eth.src == {mac_addresses} '
                                        f"&& ip4.dst == {address_set} && {NEXT_HOP_REGISTER} == {address_set}", "allow")
