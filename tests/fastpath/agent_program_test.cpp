@@ -17,7 +17,8 @@ constexpr Endpoint kServer{Ipv4Address(198, 51, 100, 1), 443};
 class AgentProgramTest : public ProgramTest {
  protected:
   /// Opens one UDP flow of VM 0.
-  void open_flow(Duration udp_timeout = 120s) {
+  void open_flow(Duration udp_timeout = 120s, Endpoint server = kServer) {
+    request_.packet = make_datagram({kVmAddress, 5000}, server);
     agent_.emplace(Backend::Kernel,
                    nat::GatewayConfig{.id = GatewayId(1), .udp_timeout = udp_timeout});
     agent_->send_from_vm(0, request_.packet);
@@ -25,7 +26,7 @@ class AgentProgramTest : public ProgramTest {
     ParsedPacket parsed;
     ASSERT_EQ(parse_packet(sent.bytes, parsed), ParseStatus::Ok);
     reply_ = {kBorder.address, kLocalUnderlay, kHostId, sent.lease_id,
-              make_datagram(kServer, parsed.source)};
+              make_datagram(server, parsed.source)};
     ASSERT_TRUE(forwards_request(request_) && forwards_reply(reply_));
   }
 
@@ -43,8 +44,7 @@ class AgentProgramTest : public ProgramTest {
   bool forwards_flow() { return forwards_request(request_) || forwards_reply(reply_); }
 
   std::optional<AgentUnderTest> agent_;
-  Frame request_{kGatewayMacAddress, get_vm_mac_address(0),
-                 make_datagram({kVmAddress, 5000}, kServer)};
+  Frame request_{kGatewayMacAddress, get_vm_mac_address(0), {}};
   TunnelPacket reply_;
 };
 
@@ -208,8 +208,13 @@ TEST_F(AgentProgramTest, FlowContinuesOnTheNextInterfaceOfItsVm) {
 }
 
 /// A reload changes the port like this. Without a second CPU, few packets meet a change.
-TEST_F(AgentProgramTest, ChangeOfThePortDuringATranslationDropsNoPacket) {
-  open_flow();
+class PortChangeTest : public AgentProgramTest,
+                       public testing::WithParamInterface<std::uint16_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerPorts, PortChangeTest, testing::Values(53, 443));
+
+TEST_P(PortChangeTest, ChangeOfThePortDuringATranslationDropsNoPacket) {
+  open_flow(120s, {kServer.address, GetParam()});
   const std::jthread writer([this](const std::stop_token& stop_token) {
     const std::span ports = agent_->get_maps().vm_ports.get_elements<VmPort>();
     VmPort& port = *std::ranges::find(ports, 1U, &VmPort::vm_id);
@@ -225,6 +230,25 @@ TEST_F(AgentProgramTest, ChangeOfThePortDuringATranslationDropsNoPacket) {
     reply_race_count += forwards_reply(reply_) ? 0 : 1;
   }
   EXPECT_EQ(agent_->read_program_counters().dropped_packets, 0U);
+}
+
+TEST_F(AgentProgramTest, SuccessorThatAppliesMoreRulesDoesNotChangeThePort) {
+  open_flow();
+  const std::span ports = agent_->get_maps().vm_ports.get_elements<VmPort>();
+  const auto port = std::ranges::find(ports, 1U, &VmPort::vm_id);
+  const std::uint32_t version = port->version;
+
+  AgentFastPath successor(agent_->get_pins(), agent_->get_maps(),
+                          {.underlay = kLocalUnderlay, .tunnel_mtu = kTunnelMtu});
+  successor.attach_vm({.vm_id = VmId(1),
+                       .interface_index = kFirstVmInterface,
+                       .mtu = 1500,
+                       .gateway = &agent_->get_gateway(0),
+                       .applied_rules = kAllRuleKinds});
+
+  EXPECT_EQ(port->version, version);
+  const HostWatch& host_watch = agent_->get_maps().host_watch.get_elements<HostWatch>().front();
+  EXPECT_EQ(host_watch.applied_rules[port - ports.begin()], kAllRuleKinds);
 }
 
 TEST_F(AgentProgramTest, DetachedVmGetsNothingEvenIfAnotherTakesItsInterface) {

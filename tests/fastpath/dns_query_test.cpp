@@ -41,5 +41,23 @@ TEST_F(DnsQueryTest, DuplicatedAnswerLeavesTheOtherQueryUnanswered) {
   EXPECT_EQ(agent.translator.get_counters().inbound_packets, 0U) << "the daemon translated them";
 }
 
+// A program leaves a packet that it has tracked to the daemon if the VM's port changes meanwhile.
+TEST_F(DnsQueryTest, QueryAndAnswerThatAreTrackedTwiceAreForwarded) {
+  AgentUnderTest agent(Backend::Kernel, {.id = GatewayId(1)});
+  agent.send_from_vm(0, make_dns_message(kClient, kResolver, 1));
+  agent.send_to_translator(0, make_dns_message(kClient, kResolver, 1));
+  const std::vector<SentPacket> queries = agent.take_sent_packets();
+  ASSERT_EQ(queries.size(), 2U);
+  EXPECT_EQ(queries[1], queries[0]);
+  ParsedPacket parsed;
+  ASSERT_EQ(parse_packet(queries[0].bytes, parsed), ParseStatus::Ok);
+
+  for (const unsigned live_flow_count : {1U, 0U, 0U}) {
+    agent.send_from_border(queries[0].lease_id, make_dns_message(kResolver, parsed.source, 1));
+    EXPECT_EQ(agent.take_sent_packets().size(), 1U);
+    EXPECT_EQ(agent.translator.get_counters().live_flow_count, live_flow_count);
+  }
+}
+
 }  // namespace
 }  // namespace blocknat::fastpath

@@ -8,7 +8,7 @@ programs of commit 4d552e7, had no counted drop and is not explained.
 
 **Fix.** The program leaves such a packet to the daemon, which checks the guest itself. None of 201 cycles then lost one.
 
-**Limit.** A DNS packet is still dropped, because the daemon would count the query or the answer a second time.
+**Limit.** A DNS packet was still dropped, until [N573](N573-reload-drops-a-dns-packet.md).
 
 **Cost.** A packet that meets the race passes through user space and is tracked twice, so later packets can overtake it. Other packets take the same
 steps as before. Nothing was measured.

@@ -278,10 +278,8 @@ void AgentFastPath::publish_port(const Vm& vm) {
               sizeof interface.ethernet);
   VmPort& port = ports_[vm.vm_index];
   static_assert(std::has_unique_object_representations_v<VmInterface>);
-  RuleKinds& applied_rules =
-      maps_.host_watch.get_elements<HostWatch>().front().applied_rules[vm.vm_index];
-  if (applied_rules != attachment.applied_rules || port.vm_id != attachment.vm_id.get_value() ||
-      port.watch_index != attachment.watch_index || port.device_id != attachment.device_id ||
+  if (port.vm_id != attachment.vm_id.get_value() || port.watch_index != attachment.watch_index ||
+      port.device_id != attachment.device_id ||
       std::memcmp(&port.interface, &interface, sizeof interface) != 0) {
     set_enabled(port, false);
     if (port.vm_id != attachment.vm_id.get_value()) {
@@ -291,8 +289,11 @@ void AgentFastPath::publish_port(const Vm& vm) {
     port.interface = interface;
     port.watch_index = attachment.watch_index;
     port.device_id = attachment.device_id;
-    applied_rules = attachment.applied_rules;
   }
+  // A successor may know more kinds of rules. The port stays enabled, so that the inherited program
+  // finishes the packets that it is translating.
+  flow::store_shared(maps_.host_watch.get_elements<HostWatch>().front().applied_rules[vm.vm_index],
+                     attachment.applied_rules);
   flow::store_shared(
       port.reply_deadline_ns,
       attachment.reply_deadline == kNoDeadline

@@ -86,7 +86,7 @@ inline int handle_reply(__sk_buff& buffer, const AgentSettings& settings, uint32
     }
   }
   if (!is_port_unchanged(*port, state)) {
-    return handle_changed_port(state);
+    return pass_to_daemon(SlowPathReason::FlowMismatch);
   }
   if (exceeds_bandwidth<Direction::Inbound>(buffer, state)) {
     return kDrop;

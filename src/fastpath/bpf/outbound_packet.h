@@ -204,7 +204,7 @@ inline int handle_vm_packet(__sk_buff& buffer, AgentSettings& settings, const Vm
     return divert_to_daemon(buffer, state);
   }
   if (!is_port_unchanged(port, state)) {
-    return handle_changed_port(state);
+    return pass_to_daemon(SlowPathReason::FlowMismatch);
   }
   if (exceeds_bandwidth<Direction::Outbound>(buffer, state)) {
     return kDrop;

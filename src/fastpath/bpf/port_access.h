@@ -47,16 +47,9 @@ inline flow::VmState* find_attached_vm(const VmPort& port, const PacketState& st
 }
 
 /// Returns false if the guest may have changed since load_port, so that the flow that was used may
-/// be another guest's (P1).
+/// be another guest's (P1). The daemon then decides, and tracks the packet again as a duplicate.
 inline bool is_port_unchanged(const VmPort& port, const PacketState& state) {
   return flow::load_shared(port.version) == state.port_version;
-}
-
-/// Handles a packet that is tracked but not rewritten, after is_port_unchanged has failed. A reload
-/// changes the port too, so the daemon decides. It tracks the packet again, as a duplicate, which
-/// would miscount a DNS query or answer.
-inline int handle_changed_port(const PacketState& state) {
-  return state.context.key.is_dns() ? drop_packet() : pass_to_daemon(SlowPathReason::FlowMismatch);
 }
 
 /// On older kernels, a redirection to the peer leaves a frame of the VM marked as for another host.

@@ -40,12 +40,6 @@ void Forwarder::refresh_views() {
   }
 }
 
-// The host tracks the packet again, as a duplicate, which would miscount a DNS query or answer.
-bool Forwarder::drop_after_change() {
-  counters_[FrameCounter::Revoked] += context_.key.is_dns() ? 1 : 0;
-  return context_.key.is_dns();
-}
-
 void Forwarder::send_to_host(FrameSink& host, std::span<const Frame> parts) {
   const bool is_sent = host.send_frames(thread_index_, parts) == 0;
   ++counters_[is_sent ? FrameCounter::ToHost : FrameCounter::HostRefused];

@@ -75,8 +75,6 @@ class Forwarder {
   bool admit_packet(const Lookup& lookup);
   template <flow::Direction PacketDirection>
   void rewrite_packet(const Lookup& lookup);
-  /// Returns true if the packet is dropped, and false if the host must decide instead.
-  bool drop_after_change();
   void send_to_host(FrameSink& host, std::span<const Frame> parts);
   void send_to_guest(const Guest& guest, std::span<const Frame> frames);
 

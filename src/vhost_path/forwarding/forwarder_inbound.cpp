@@ -132,7 +132,7 @@ void Forwarder::read_uplink_frame(Lookup& lookup) {
       return false;
     }
     if (!vm->is_unchanged()) [[unlikely]] {
-      return drop_after_change();
+      return false;
     }
     if (admit_packet<kInbound>(lookup)) [[likely]] {
       rewrite_packet<kInbound>(lookup);

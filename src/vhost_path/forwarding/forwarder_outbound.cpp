@@ -174,7 +174,7 @@ void Forwarder::forward_segments(const Guest& guest, const Lookup& lookup) {
           ? 0
           : flow::choose_identification(context_, vm.get_state(), ip.identification.get()).value;
   if (!vm.is_unchanged()) [[unlikely]] {
-    return drop_after_change();
+    return false;
   }
   if (!admit_packet<kOutbound>(lookup)) [[unlikely]] {
     return true;
