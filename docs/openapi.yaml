@@ -699,6 +699,10 @@ paths:
         - $ref: '#/components/parameters/vm'
         - $ref: '#/components/parameters/gateway'
         - $ref: '#/components/parameters/host'
+        - name: destination
+          in: query
+          description: PREFIX, PREFIX:PORTS or :PORTS. PREFIX may be an address, and PORTS a range such as 135-139.
+          schema: {type: string}
         - name: limit
           in: query
           description: Maximum number of flows.
@@ -747,6 +751,25 @@ paths:
         '200':
           description: OK
           content: {application/json: {schema: {$ref: '#/components/schemas/LookupResult'}}}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/addresses/{address}/holders:
+    parameters: [{name: address, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: listAddressHolders
+      summary: List who held any port of a public address in a period
+      parameters:
+        - name: from
+          in: query
+          description: The default is 24 hours before `to`.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+        - name: to
+          in: query
+          description: Included. The default and the limit is now.
+          schema: {$ref: '#/components/schemas/TimeInput'}
+      responses:
+        '200':
+          description: OK
+          content: {application/json: {schema: {$ref: '#/components/schemas/HolderList'}}}
         default: {$ref: '#/components/responses/Error'}
   /v1/usage:
     get:
@@ -1977,14 +2000,46 @@ components:
         at: {type: string, format: date-time}
         leases: {type: array, items: {$ref: '#/components/schemas/LeaseMatch'}}
         complete: {type: boolean}
-        gaps:
+        gaps: {$ref: '#/components/schemas/HistoryGaps'}
+    HistoryGaps:
+      type: array
+      items:
+        type: object
+        required: [from, to]
+        properties:
+          from: {type: [string, 'null']}
+          to: {type: [string, 'null']}
+    HolderList:
+      type: object
+      required: [address, from, to, truncated, holders, complete, gaps]
+      properties:
+        address: {type: string}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        truncated: {type: boolean, description: 'The search stopped early, at `to`. Pass that as `from` for the rest.'}
+        holders:
           type: array
           items:
             type: object
-            required: [from, to]
+            required: [tenant, gateway, host, attachment_id, vm, first_held_at, last_held_at]
             properties:
-              from: {type: [string, 'null']}
-              to: {type: [string, 'null']}
+              tenant: {type: string}
+              gateway: {type: string}
+              host: {type: string}
+              attachment_id: {type: [integer, 'null'], description: As in the flow log. Null for the blocks that a 0.1.0 agent shared.}
+              vm:
+                type: [object, 'null']
+                description: Also null if the searched history does not declare the VM.
+                required: [name, uid, address, deleted]
+                properties:
+                  name: {type: string}
+                  uid: {type: integer}
+                  address: {type: string}
+                  deleted: {type: boolean}
+              first_held_at: {type: string, format: date-time}
+              last_held_at: {type: string, format: date-time}
+        complete: {type: boolean, description: The period has no gap.}
+        gaps: {$ref: '#/components/schemas/HistoryGaps'}
     ChangeList:
       type: object
       required: [changes, complete, warnings]

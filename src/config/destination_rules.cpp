@@ -14,13 +14,16 @@ constexpr std::array<std::uint32_t, 4> kProtocolNumbers{0, 6, 17, kIcmp};
 /// In the order of kProtocolNumbers.
 const std::initializer_list<std::string_view> kProtocolNames{"any", "tcp", "udp", "icmp"};
 
+std::string describe_invalid_ports(std::string_view text) {
+  return fmt::format("expected a port from 1 to 65535, or a range such as 135-139; found {}",
+                     quote_input(text));
+}
+
 void decode_ports(const ConfigNode& node, proto::DestinationRule& rule) {
   const std::string_view text = node.as_string();
   const std::optional<NumberRange> ports = parse_number_range(text, UINT16_MAX);
   if (!ports) {
-    node.throw_error(
-        fmt::format("expected a port from 1 to 65535, or a range such as 135-139; found {}",
-                    quote_input(text)));
+    node.throw_error(describe_invalid_ports(text));
   }
   rule.set_first_port(ports->first);
   rule.set_last_port(ports->last);
@@ -68,6 +71,25 @@ boost::json::object encode_destination_rule(const proto::DestinationRule& rule) 
 }
 
 }  // namespace
+
+Result<proto::DestinationRule> parse_destination(std::string_view text) {
+  const std::size_t colon_index = text.find(':');
+  BLOCKNAT_ASSIGN_OR_RETURN(
+      prefix, parse_ipv4_prefix(colon_index == 0 ? "0.0.0.0/0" : text.substr(0, colon_index)));
+  const std::optional<NumberRange> ports =
+      colon_index == std::string_view::npos
+          ? NumberRange{0, UINT16_MAX}
+          : parse_number_range(text.substr(colon_index + 1), UINT16_MAX);
+  if (!ports) {
+    return make_error("{}", describe_invalid_ports(text.substr(colon_index + 1)));
+  }
+  proto::DestinationRule rule;
+  rule.set_address(prefix.address.get_value());
+  rule.set_prefix_length(prefix.length);
+  rule.set_first_port(ports->first);
+  rule.set_last_port(ports->last);
+  return rule;
+}
 
 DestinationRules decode_destination_rules(const ConfigNode& map, std::string_view key) {
   DestinationRules rules;

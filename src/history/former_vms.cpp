@@ -18,8 +18,8 @@ bool has_owner(const LeaseMatch& match) {
 
 /// Returns the match of the tracker's current lease, or nullptr.
 LeaseMatch* find_match(const PortTracker& tracker, LeaseMatches& matches) {
-  const auto& lease = tracker.get_lease();
-  const auto match = lease ? matches.find(lease->lease_id) : matches.end();
+  const PortLease* lease = tracker.get_lease();
+  const auto match = lease != nullptr ? matches.find(lease->lease_id) : matches.end();
   return match == matches.end() ? nullptr : &match->second;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "history/replay.h"
 #include "state/cluster_state.h"
 
 namespace blocknat::history {
@@ -39,19 +40,14 @@ using LeaseMatches = std::map<LeaseId, LeaseMatch>;
 
 std::set<HostId> list_holders(const LeaseMatches& matches);
 
-/// A period without reliable history. An empty bound is open.
-struct Gap {
-  std::optional<std::int64_t> start_unix_ms;
-  std::optional<std::int64_t> end_unix_ms;
-};
-
 struct LookupQuery {
   Endpoint endpoint;
-  /// The closed interval to search.
+  /// As in SearchInterval.
   std::int64_t start_unix_ms = 0;
   std::int64_t end_unix_ms = 0;
-  /// The last recorded state is still the cluster's state.
   bool is_history_current = true;
+
+  SearchInterval get_interval() const { return {start_unix_ms, end_unix_ms, is_history_current}; }
 };
 
 struct LookupResult {

@@ -6,6 +6,26 @@
 #include "state/snapshot_parts.h"
 
 namespace blocknat::history {
+namespace {
+
+/// Erases the entries of `blocks` that have a port of `lease`, and passes their keys to `on_erase`.
+template <typename Value>
+void erase_overlaps(std::map<std::uint16_t, Value>& blocks, const PortLease& lease, auto get_size,
+                    auto on_erase) {
+  auto block = blocks.lower_bound(lease.key.first_port);
+  if (block != blocks.begin()) {
+    const auto previous = std::prev(block);
+    if (previous->first + std::invoke(get_size, previous->second) > lease.key.first_port) {
+      block = previous;
+    }
+  }
+  while (block != blocks.end() && block->first < lease.key.first_port + lease.block_size) {
+    on_erase(block->first);
+    block = blocks.erase(block);
+  }
+}
+
+}  // namespace
 
 std::optional<VmId> find_port_owner(const PortLease& lease, std::uint16_t port) {
   if (lease.owners.empty()) {
@@ -42,22 +62,24 @@ Status PortTracker::load_snapshot(const Frame& frame) {
     }
   }
 
-  const auto address = std::find_if(snapshot.addresses().begin(), snapshot.addresses().end(),
-                                    [this](const auto& candidate) {
-                                      return Ipv4Address(candidate.address()) == endpoint_.address;
-                                    });
+  const auto address = std::find_if(
+      snapshot.addresses().begin(), snapshot.addresses().end(),
+      [this](const auto& candidate) { return Ipv4Address(candidate.address()) == address_; });
   if (address == snapshot.addresses().end()) {
     return {};
   }
-  if (endpoint_.port >= kFirstLeasedPort && address->block_size() != 0) {
-    const std::size_t index = (endpoint_.port - kFirstLeasedPort) / address->block_size();
-    const std::string& states = address->unowned_states();
-    is_holder_unknown_ = index < states.size() && can_send(static_cast<BlockState>(states[index]));
+  std::uint32_t first_port = kFirstLeasedPort;
+  for (const char state : address->unowned_states()) {
+    if (can_send(static_cast<BlockState>(state)) &&
+        overlaps_ports(first_port, address->block_size())) {
+      unknown_blocks_[first_port] = address->block_size();
+    }
+    first_port += address->block_size();
   }
   for (const std::string_view bytes : parts.host_blocks) {
     BLOCKNAT_ASSIGN_OR_RETURN(host, decode_host_blocks(bytes, /*includes_owners=*/true));
     for (const HostBlock& block : host.blocks) {
-      if (block.key.address == endpoint_.address && can_send(block.state)) {
+      if (block.key.address == address_ && can_send(block.state)) {
         update_lease({block.key, address->block_size(), block.lease_id, host.host_id,
                       GatewayId(address->gateway_id()), host.get_owners(block)});
       }
@@ -85,15 +107,33 @@ void PortTracker::apply_record(const proto::HistoryRecord& record) {
   }
 }
 
+const PortLease* PortTracker::find_lease(std::uint16_t port) const {
+  const auto next = leases_.upper_bound(port);
+  const PortLease* lease = next != leases_.begin() ? &std::prev(next)->second : nullptr;
+  return lease != nullptr && port < lease->key.first_port + lease->block_size ? lease : nullptr;
+}
+
 void PortTracker::update_lease(const PortLease& lease) {
-  if (lease.key.address == endpoint_.address && lease.key.first_port <= endpoint_.port &&
-      endpoint_.port < lease.key.first_port + lease.block_size) {
-    lease_ = lease.lease_id.is_valid() ? std::optional(lease) : std::nullopt;
-    is_holder_unknown_ = false;
+  if (lease.key.address != address_ || !overlaps_ports(lease.key.first_port, lease.block_size)) {
+    return;
+  }
+  erase_overlaps(unknown_blocks_, lease, std::identity(), [](std::uint16_t /*first_port*/) {});
+  erase_overlaps(leases_, lease, &PortLease::block_size,
+                 [this](std::uint16_t first_port) { changed_blocks_.insert(first_port); });
+  if (lease.lease_id.is_valid()) {
+    leases_[lease.key.first_port] = lease;
+    changed_blocks_.insert(lease.key.first_port);
   }
 }
 
 void PortTracker::apply_change(const proto::ResourceChange& change) {
+  if (change.has_gateway()) {
+    for (const auto& [first_port, lease] : leases_) {
+      if (lease.gateway_id == GatewayId(change.gateway().uid())) {
+        changed_blocks_.insert(first_port);
+      }
+    }
+  }
   if (!change.has_vm() || hosts_.contains(HostId(change.vm().host_uid()))) {
     resources_.apply_change(change);
   } else if (resources_.get_vms().find_by_uid(change.vm().uid()) != nullptr) {

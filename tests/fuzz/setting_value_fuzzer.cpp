@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/prefix.h"
 #include "base/time.h"
+#include "config/destination_rules.h"
 
 namespace blocknat {
 namespace {
@@ -33,5 +34,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     check_round_trip(text, parse_duration, format_duration);
   }
   BLOCKNAT_CHECK(!parse_endpoint(text, /*default_port=*/1) || api::validate_server(text));
+  if (const auto rule = config::parse_destination(text)) {
+    BLOCKNAT_CHECK(matches_endpoint(
+        *rule, {Ipv4Address(rule->address()), static_cast<std::uint16_t>(rule->last_port())}));
+  }
   return 0;
 }

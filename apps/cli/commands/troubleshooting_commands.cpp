@@ -51,14 +51,42 @@ void print_diagnosis(const json::value& result) {
   }
 }
 
-void print_lookup(const json::value& result) {
-  const json::array& leases = result.at("leases").as_array();
-  fmt::print("{} at {}\n", format_field(result, "/endpoint"), format_field(result, "/at"));
+void print_gaps(const json::value& result) {
   for (const json::value& gap : result.at("gaps").as_array()) {
     fmt::print("The lease history has a gap from {} to {}.\n",
                gap.at("from").is_null() ? "the beginning" : format_field(gap, "/from"),
                gap.at("to").is_null() ? "now" : format_field(gap, "/to"));
   }
+}
+
+void print_holders(const json::value& result) {
+  const auto field = std::bind_front(format_field, std::cref(result));
+  fmt::print("{} from {} to {}\n", field("/address"), field("/from"), field("/to"));
+  print_gaps(result);
+  if (result.at("truncated").as_bool()) {
+    fmt::print("The search stopped at its limit. Repeat it with --from {} for the rest.\n",
+               field("/to"));
+  }
+  if (!result.at("holders").as_array().empty()) {
+    fmt::print("\n");
+    print_table(result.at("holders"), {{"TENANT", "/tenant"},
+                                       {"GATEWAY", "/gateway"},
+                                       {"HOST", "/host"},
+                                       {"VM", "/vm/name"},
+                                       {"UID", "/vm/uid"},
+                                       {"ADDRESS", "/vm/address"},
+                                       {"DELETED", "/vm/deleted"},
+                                       {"FIRST_HELD", "/first_held_at"},
+                                       {"LAST_HELD", "/last_held_at"}});
+  } else if (result.at("complete").as_bool()) {
+    fmt::print("No port of the address was leased to any host.\n");
+  }
+}
+
+void print_port_leases(const json::value& result) {
+  const json::array& leases = result.at("leases").as_array();
+  fmt::print("{} at {}\n", format_field(result, "/endpoint"), format_field(result, "/at"));
+  print_gaps(result);
   if (leases.empty() && result.at("complete").as_bool()) {
     fmt::print("The port was not leased to any host.\n");
   }
@@ -103,6 +131,11 @@ void add_flows_command(CLI::App& app, const GlobalOptions& options) {
   CLI::App& command = *app.add_subcommand("flows", "List live flows");
   const auto query = add_scope_options(command, "/v1/flows");
   command.add_option("vm,--vm", query->parameters["vm"], "Only this VM");
+  command
+      .add_option("--destination", query->parameters["destination"],
+                  "Only the flows to this address or prefix, to these ports, or to both, such as "
+                  "192.0.2.0/24, :25 or 192.0.2.1:135-139")
+      ->type_name("[PREFIX][:PORTS]");
   set_query_action(command, options, query, [](const json::value& result) {
     print_table(result.at("flows"), {{"VM", "/vm"},
                                      {"PROTOCOL", "/protocol"},
@@ -129,21 +162,38 @@ void add_top_command(CLI::App& app, const GlobalOptions& options) {
 }
 
 void add_lookup_command(CLI::App& app, const GlobalOptions& options) {
-  CLI::App& command =
-      *app.add_subcommand("lookup", "Find the tenant, host and VM behind a public port");
-  auto query = std::make_shared<Query>(Query{.path = "/v1/lookup/{}"});
-  command.add_option("endpoint", query->name, "Public address and port")
-      ->type_name("ADDRESS:PORT")
+  CLI::App& command = *app.add_subcommand(
+      "lookup", "Find the tenant, host and VM behind a public port, or all holders of an address");
+  auto query = std::make_shared<Query>();
+  command.add_option("endpoint", query->name, "Public address, with or without a port")
+      ->type_name("ADDRESS[:PORT]")
       ->required();
-  command
-      .add_option("--at", query->parameters["at"],
-                  "RFC 3339 time, Unix time in seconds, or a duration before now (default: now)")
-      ->type_name("TIME");
-  command
-      .add_option("--tolerance", query->parameters["tolerance"],
-                  "Also match this long before and after the time (default: 1s)")
-      ->type_name("DURATION");
-  set_query_action(command, options, query, print_lookup);
+  const auto add_time_option = [&](const std::string& name, const std::string& description) {
+    return command.add_option("--" + name, query->parameters[name], description)->type_name("TIME");
+  };
+  const std::array port_options{
+      add_time_option("at",
+                      "With a port: RFC 3339 time, Unix time in seconds, or a duration before now "
+                      "(default: now)"),
+      add_time_option("tolerance", "Also match this long before and after --at (default: 1s)")
+          ->type_name("DURATION")};
+  const std::array address_options{
+      add_time_option("from", "Without a port: start of the period (default: 24h before --to)"),
+      add_time_option("to", "End of the period (default: now)")};
+  command.parse_complete_callback([=] {
+    const bool has_port = query->name.find(':') != std::string::npos;
+    query->path = has_port ? "/v1/lookup/{}" : "/v1/addresses/{}/holders";
+    for (const CLI::Option* option : has_port ? address_options : port_options) {
+      if (!option->empty()) {
+        throw CLI::ValidationError(option->get_name(),
+                                   has_port ? "needs an address without a port; use --at instead"
+                                            : "needs ADDRESS:PORT; use --from and --to instead");
+      }
+    }
+  });
+  set_query_action(command, options, query, [](const json::value& result) {
+    (result.as_object().contains("holders") ? print_holders : print_port_leases)(result);
+  });
 }
 
 }  // namespace

@@ -63,6 +63,21 @@ void add_flows(const nat::Translator& translator, const VmSet& vm_ids, std::uint
   }
 }
 
+void add_matching_flows(const nat::Translator& translator, const VmSet& vm_ids,
+                        const proto::DestinationRule& destination, std::uint32_t max_count,
+                        proto::DiagnosticsResponse& response) {
+  std::uint64_t flow_count = 0;
+  for (const std::uint64_t vm_id : vm_ids) {
+    translator.visit_vm_flows(VmId(vm_id), [&](const nat::FlowInfo& flow) {
+      if (matches_endpoint(destination, flow.remote) && ++flow_count <= max_count) {
+        *response.add_flows() = to_flow_entry(flow);
+      }
+      return true;
+    });
+  }
+  response.set_matching_flow_count(flow_count);
+}
+
 void add_destinations(const nat::Translator& translator, const VmSet& vm_ids,
                       std::uint32_t max_count, proto::DiagnosticsResponse& response) {
   std::vector<nat::DestinationUsage> usages;
@@ -174,8 +189,11 @@ proto::DiagnosticsResponse answer_query(const HostComponents& host,
       }
     }
   }
-  if (request.max_flows() != 0) {
-    add_flows(translator, vm_ids, std::min(request.max_flows(), kMaxEntryCount), response);
+  const std::uint32_t max_flow_count = std::min(request.max_flows(), kMaxEntryCount);
+  if (request.has_flow_destination()) {
+    add_matching_flows(translator, vm_ids, request.flow_destination(), max_flow_count, response);
+  } else if (max_flow_count != 0) {
+    add_flows(translator, vm_ids, max_flow_count, response);
   }
   if (request.max_destinations() != 0) {
     add_destinations(translator, vm_ids, std::min(request.max_destinations(), kMaxEntryCount),
@@ -210,6 +228,9 @@ Duration estimate_query_cost(const HostComponents& host, const proto::Diagnostic
     }
     if (!vm_ids.contains(vm.config.id.get_value())) {
       continue;
+    }
+    if (request.has_flow_destination()) {
+      cost += record_count * kRecordScanCost;
     }
     if (remaining_flow_count != 0) {
       const std::int64_t listed_count = std::min(remaining_flow_count, live_count);

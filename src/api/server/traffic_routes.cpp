@@ -9,6 +9,7 @@
 #include "api/status/routing_summary.h"
 #include "api/status/service_alerts.h"
 #include "api/status/status_encoding.h"
+#include "config/destination_rules.h"
 #include "packet/parse.h"
 #include "state/resources/vm_policy.h"
 
@@ -118,12 +119,47 @@ json::array encode_top_vms(ApiContext& context, const VmScope& scope, const Agen
   return rows;
 }
 
+/// An agent of release 0.2.0 ignores the destination.
+bool is_selected(const VmScope& scope, const proto::FlowEntry& flow) {
+  return !scope.filter.has_flow_destination() ||
+         matches_endpoint(
+             scope.filter.flow_destination(),
+             {Ipv4Address(flow.remote_address()), static_cast<std::uint16_t>(flow.remote_port())});
+}
+
+struct FlowCount {
+  std::uint64_t count = 0;
+  /// Some flows were not searched.
+  bool is_lower_bound = false;
+};
+
+FlowCount count_selected_flows(const VmScope& scope, const AgentResponses& result) {
+  FlowCount total{.is_lower_bound = scope.is_truncated};
+  if (!scope.filter.has_flow_destination()) {
+    for (const auto& [attachment_id, entry] : scope.vms) {
+      total.count += entry.usage.live_flows();
+    }
+    return total;
+  }
+  total.is_lower_bound |= !result.unanswered_hosts.empty();
+  for (const auto& [host_id, response] : result.responses) {
+    if (response.has_matching_flow_count()) {
+      total.count += response.matching_flow_count();
+    } else {
+      total.count += std::count_if(response.flows().begin(), response.flows().end(),
+                                   std::bind_front(is_selected, std::cref(scope)));
+      total.is_lower_bound |= std::cmp_equal(response.flows_size(), scope.filter.max_flows());
+    }
+  }
+  return total;
+}
+
 json::array encode_flows(VmScope& scope, const AgentResponses& result, std::size_t limit) {
   json::array flows;
   for (const auto& [host_id, response] : result.responses) {
     for (const proto::FlowEntry& flow : response.flows()) {
       const ScopedVm* entry = scope.find_vm(host_id, flow.vm_id());
-      if (entry != nullptr && flows.size() < limit) {
+      if (entry != nullptr && flows.size() < limit && is_selected(scope, flow)) {
         flows.emplace_back(json::object{
             {"vm", entry->vm.name()},
             {"protocol", get_protocol_name(flow.protocol())},
@@ -145,11 +181,8 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
   query_scope(context, std::move(selected), respond,
               [&context, limit](VmScope& scope, const AgentResponses& result) -> json::object {
                 json::array flows = encode_flows(scope, result, limit);
-                std::uint64_t live_flow_count = 0;
-                for (const auto& [attachment_id, entry] : scope.vms) {
-                  live_flow_count += entry.usage.live_flows();
-                }
-                const bool is_truncated = scope.is_truncated || flows.size() < live_flow_count;
+                const FlowCount total = count_selected_flows(scope, result);
+                const bool is_truncated = total.is_lower_bound || flows.size() < total.count;
                 json::array warnings = describe_unanswered_hosts(context.get_resources(), result);
                 for (const auto& [attachment_id, entry] : scope.vms) {
                   if (const proto::Move* move =
@@ -160,7 +193,7 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
                 if (is_truncated) {
                   warnings.emplace_back(fmt::format(
                       "showing {} of {}{} flows; select a VM, host or gateway, or raise the limit",
-                      flows.size(), scope.is_truncated ? "more than " : "", live_flow_count));
+                      flows.size(), total.is_lower_bound ? "at least " : "", total.count));
                 }
                 return {{"flows", std::move(flows)},
                         {"truncated", is_truncated},
@@ -170,8 +203,18 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
 
 void list_flows(ApiContext& context, const Request& request, const Responder& respond) {
   const std::size_t limit = request.get_integer("limit", 200, 10'000);
+  std::optional<proto::DestinationRule> destination;
+  if (request.parameters.contains("destination")) {
+    destination =
+        require_valid("destination", config::parse_destination(request.get_text("destination")));
+  }
   select_scope(context, request, count_live_flows,
-               std::bind_front(query_flows, std::ref(context), limit, respond));
+               [&context, limit, respond, destination](VmScope scope) {
+                 if (destination) {
+                   *scope.filter.mutable_flow_destination() = *destination;
+                 }
+                 query_flows(context, limit, respond, std::move(scope));
+               });
 }
 
 void query_top_users(ApiContext& context, std::size_t limit, UsageMetric get_metric,
@@ -261,7 +304,7 @@ void get_diagnosis(ApiContext& context, Request& request, const Responder& respo
 void add_traffic_routes(Router& router, ApiContext& context) {
   router.add_route("GET", "/v1/flows", Access::ScopedViewer,
                    std::bind_front(list_flows, std::ref(context)),
-                   {"vm", "gateway", "host", "limit"});
+                   {"vm", "gateway", "host", "limit", "destination"});
   router.add_route("GET", "/v1/top", Access::ScopedViewer,
                    std::bind_front(list_top_users, std::ref(context)),
                    {"vm", "gateway", "host", "limit", "sort"});

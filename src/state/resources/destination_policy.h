@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefix.h"
 #include "base/result.h"
 #include "protocol/resources.pb.h"
 
@@ -27,5 +28,12 @@ bool includes_rules(const DestinationRules& rules, const DestinationRules& subse
 /// Returns false if no flow that `previous` has allowed ends under `gateway`, with the same region
 /// rules.
 bool may_deny_more(const proto::Gateway& previous, const proto::Gateway& gateway);
+
+/// Ignores the rule's protocol. The port of ICMP is 0.
+inline bool matches_endpoint(const proto::DestinationRule& rule, Endpoint endpoint) {
+  return Ipv4Prefix{Ipv4Address(rule.address()), std::min(rule.prefix_length(), 32U)}.contains(
+             endpoint.address) &&
+         rule.first_port() <= endpoint.port && endpoint.port <= rule.last_port();
+}
 
 }  // namespace blocknat

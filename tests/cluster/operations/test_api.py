@@ -100,7 +100,8 @@ def test_changes_record_their_actor(shared_cluster, api):
 def test_every_documented_read_matches_its_schema(api):
     lease_id = wait_until(lambda: api.get("/v1/leases?gateway=blog")["leases"])[0]["id"]
     names = {"borders": "border-0", "hosts": "host-0", "gateways": "shop", "vms": "vm-0", "leases": lease_id,
-             "lookup": "203.0.113.1:2000", "tenants": "unused", "vm_limits": "unused", "address_pools": "unused"}
+             "lookup": "203.0.113.1:2000", "tenants": "unused", "vm_limits": "unused", "address_pools": "unused",
+             "addresses": "203.0.113.1"}
     api.send_request("POST", "/v1/apply", {"tenants": [{"name": "unused"}], "vm_limits": [{"name": "unused"}],
                                            "address_pools": [{"name": "unused", "prefixes": []}]})
     for pattern, operations in SPECIFICATION["paths"].items():

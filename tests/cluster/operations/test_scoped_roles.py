@@ -32,6 +32,8 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
 
     assert list_names(session, "vms") == own_names
     assert {flow["vm"] for flow in session.get("/v1/flows")["flows"]} == set(own_names)
+    filtered = session.get(f"/v1/flows?destination={server.endpoint}")
+    assert (sorted(flow["vm"] for flow in filtered["flows"]), filtered["warnings"]) == (own_names, [])
     assert {vm["name"] for vm in session.get("/v1/top")["vms"]} == set(own_names)
     assert session.get("/v1/vms/vm-0/diagnosis")["vm"] == "vm-0"
     assert list_names(session, "gateways") == (["shop"] if role == "tenant" else [])
@@ -44,7 +46,8 @@ def test_reads_show_only_the_own_vms(shared_cluster, admin, role, name, own_filt
     for path, operations in SPECIFICATION["paths"].items():
         if "get" in operations and "{" not in path and path not in scoped_reads:
             session.send_request("GET", path, expected_status=403)
-    for target in "lookup/203.0.113.1:2000", "gateways/shop/blocks", "leases/1", "hosts/host-0/reload":
+    for target in ("lookup/203.0.113.1:2000", "addresses/203.0.113.1/holders", "gateways/shop/blocks", "leases/1",
+                   "hosts/host-0/reload"):
         session.send_request("GET", f"/v1/{target}", expected_status=403)
 
 

@@ -1,5 +1,6 @@
 """diagnose, flows, top and lookup, each on the problem that it is meant to explain."""
 
+import re
 import time
 
 import pytest
@@ -83,3 +84,42 @@ def test_lookup_names_a_deleted_vm_after_a_restart(cluster):
     assert (result["complete"], lease["tenant"], lease["host"]) == (True, "acme", "host-0")
     assert [(vm["name"], vm["deleted"]) for vm in lease["candidate_vms"]] == [("vm-0", True)]
     assert "has a gap from the beginning" in cluster.run_cli(*lookup, "--at", "1h").stdout
+
+    address = lookup[1].partition(":")[0]
+    result = cluster.get_json("lookup", address, "--from", at_connection_time[1])
+    [holder] = [holder for holder in result["holders"] if holder["vm"]["name"] == "vm-0"]
+    assert (result["complete"], holder["tenant"], holder["vm"]["deleted"]) == (True, "acme", True)
+    assert holder["first_held_at"] == result["from"] < holder["last_held_at"] < result["to"]
+    assert re.search(r"acme +shop +host-0 +vm-0 .* yes", cluster.run_cli("lookup", address).stdout)
+    assert "vm-0" not in cluster.run_cli("lookup", address, "--from", "0s").stdout
+    assert "No port of the address" in cluster.run_cli("lookup", "192.0.2.1", "--from", "0s").stdout
+    for arguments, cause in [([address, "--from", "1h", "--to", "2h"], "is after to="),
+                             ([address, "--from", "2999-01-01T00:00:00Z"], "is in the future"),
+                             ([address, "--to", "noon"], "to: "), (["203.0.113.0/24"], "address: "),
+                             ([address, "--at", "1h"], "--at: needs ADDRESS:PORT"),
+                             ([f"{address}:2000", "--from", "1h"], "--from: needs an address without a port")]:
+        rejection = cluster.run_cli("lookup", *arguments, check=False)
+        assert rejection.returncode != 0 and cause in rejection.stderr
+
+
+def test_flows_to_a_destination_are_found_among_more_than_the_limit(cluster):
+    busy_server, server = TcpServer(cluster), TcpServer(cluster)
+    pairs = [busy_server.open_pairs("vm-0", 50), server.open_pairs("vm-0"), server.open_pairs("vm-2")]
+    assert list(map(len, pairs)) == [50, 1, 1]
+    address, port = server.endpoint.split(":")
+
+    def list_flows(destination, limit=2):
+        return cluster.get_json("flows", "--destination", destination, "--limit", limit)
+
+    for destination in server.endpoint, f":{port}", f"{address.rpartition('.')[0]}.0/24:{port}-{port}":
+        result = list_flows(destination)
+        assert sorted((flow["vm"], flow["destination"]) for flow in result["flows"]) == [
+            ("vm-0", server.endpoint), ("vm-2", server.endpoint)]
+        assert not result["truncated"]
+    assert len(list_flows(address, 100)["flows"]) == 52
+    assert list_flows(address)["warnings"][0].startswith("showing 2 of 52 flows")
+    assert list_flows("192.0.2.0/24") == {"flows": [], "truncated": False, "warnings": []}
+    for destination, cause in [(":0", "expected a port"), (f"{address}:", "expected a port"),
+                               ("example.com", "example.com"), ("192.0.2.1/24", "192.0.2.1/24")]:
+        rejection = cluster.run_cli("flows", "--destination", destination, check=False)
+        assert rejection.returncode != 0 and "destination: " in rejection.stderr and cause in rejection.stderr
