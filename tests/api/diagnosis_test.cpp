@@ -55,6 +55,18 @@ TEST(DiagnosisTest, NamesADroppedAddressOfItsOwnGatewayUnlessAnotherFindingExpla
   EXPECT_THAT(diagnose_vm(input), testing::Not(is_named));
 }
 
+TEST(DiagnosisTest, GuestThatHasSwitchedHostsIsNotReportedAsDetached) {
+  DiagnosisInput input = make_refused_vm({.total_blocks = 1008, .free_blocks = 1008});
+  input.usage.clear_refusals();
+  input.usage.set_created_flows(1);
+  input.usage.set_attachment_error("no such device");
+  EXPECT_THAT(diagnose_vm(input),
+              testing::ElementsAre(Field(&Finding::code, "interface_not_attached")));
+
+  input.switched_move = "vm web runs on host host-1";
+  EXPECT_THAT(diagnose_vm(input), testing::ElementsAre(Field(&Finding::code, "switched")));
+}
+
 TEST(DiagnosisTest, WrongSourceAddressIsAnErrorForAMinute) {
   DiagnosisInput input = make_refused_vm({.total_blocks = 1008, .free_blocks = 1008});
   input.usage.clear_refusals();

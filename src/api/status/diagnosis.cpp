@@ -215,7 +215,8 @@ void check_host(const DiagnosisInput& input, Findings& findings) {
         {true, "no_border", fmt::format("Host {} reaches no border.", host),
          "Check `blocknat get borders`, and that the underlay passes the tunnel's UDP port."});
   }
-  if (!input.usage.attachment_error().empty()) {
+  // After a switch, the error is the source's, which the guest has left.
+  if (!input.usage.attachment_error().empty() && !input.switched_move) {
     findings.push_back(
         {true, "interface_not_attached",
          fmt::format("{} is not attached: {}.",
