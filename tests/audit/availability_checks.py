@@ -11,6 +11,8 @@ from audit.record import get_duration_outside, group_by, merge_intervals
 from audit.region import BORDERS, CONTROLLERS, HOST_TIMEOUT, IDLE_TIMEOUT, QUARANTINE
 
 MAX_REPLY_LOSS = 2
+# TCP sends the segments of one transmission within this time.
+MAX_BURST_DURATION = REQUEST_INTERVAL / 2
 # A revocation that was decided just before a host came back ends its flows a little later.
 REVOCATION_MARGIN = 2
 # A holder has HOST_TIMEOUT and two quarantines to release an address. A third follows its revocation.
@@ -23,10 +25,21 @@ def is_answer(packet, request):
             or 0 < (packet.acknowledgment - request.sequence) % 2**32 < 2**31)
 
 
+def is_acknowledged(request, packet):
+    return is_answer(packet, request) or any((request.sequence - first) % 2**32 < (end - first) % 2**32
+                                             for first, end in packet.sack_blocks)
+
+
+def remove_last_burst(times):
+    """Returns the sorted `times` without those of the last transmission, which may have several segments."""
+    return [time for time in times if time < times[-1] - MAX_BURST_DURATION]
+
+
 def find_unanswered_requests(packets):
     """Yields (start, end) for each run of unanswered requests after the flow's first reply.
 
-    An answered retransmission does not count: the backoff before it is TCP's delay, and not a loss.
+    An answered retransmission does not count: the backoff before it is TCP's delay, and not a loss. Nor does a
+    segment that the server acknowledges while an earlier transmission is unanswered.
     """
     requests, is_established = [], False
     for packet in packets:
@@ -34,9 +47,11 @@ def find_unanswered_requests(packets):
             if packet.tag and is_established:
                 requests.append(packet)
         elif not requests or is_answer(packet, requests[0]):
-            if len(requests) > 1:
-                yield requests[0].time, min(requests[-1].time, requests[-2].time + REQUEST_INTERVAL)
+            if lost_times := remove_last_burst([request.time for request in requests]):
+                yield lost_times[0], min(requests[-1].time, lost_times[-1] + REQUEST_INTERVAL)
             requests, is_established = [], True
+        else:
+            requests = [request for request in requests if not is_acknowledged(request, packet)]
     if requests:
         yield requests[0].time, requests[-1].time
 
@@ -48,7 +63,8 @@ def find_undelivered_replies(transmissions, packets):
     for arrival_count, run in itertools.groupby(
             transmissions, lambda packet: bisect.bisect_left(arrival_times, packet.time)):
         # As with requests, the backoff before the transmission that arrived is not a loss.
-        if lost_times := [packet.time for packet in run][:-1 if arrival_count < len(arrival_times) else None]:
+        times = [packet.time for packet in run]
+        if lost_times := remove_last_burst(times) if arrival_count < len(arrival_times) else times:
             yield lost_times[0], lost_times[-1]
 
 

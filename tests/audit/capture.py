@@ -24,6 +24,13 @@ class Packet(typing.NamedTuple):
     acknowledgment: int = 0
     timestamp_option: bytes = b""  # Distinguishes TCP retransmissions, and flows with equal sequence numbers.
     is_error: bool = False
+    sack_blocks: tuple = ()  # Of (first sequence number, end).
+
+
+def parse_sack_blocks(options):
+    """Linux puts the SACK option last, after two NOPs, and the timestamps with theirs into the first 12 bytes."""
+    options = options[12:] if options.startswith(b"\x01\x01\x08") else options
+    return tuple(struct.iter_unpack("!II", options[4:])) if options.startswith(b"\x01\x01\x05") else ()
 
 
 def parse_packet(timestamp, is_outgoing, data):
@@ -31,7 +38,7 @@ def parse_packet(timestamp, is_outgoing, data):
     body = data[(data[0] & 15) * 4:]
     source_port = destination_port = None
     flags = sequence = acknowledgment = 0
-    timestamp_option = b""
+    options = b""
     if int.from_bytes(data[6:8], "big") & 0x1fff:
         pass
     elif protocol == "icmp" and body[0] in (0, 8):
@@ -42,7 +49,7 @@ def parse_packet(timestamp, is_outgoing, data):
         return quoted._replace(source=quoted.destination, destination=quoted.source, flags=0, is_error=True)
     elif protocol == "tcp" and len(body) >= 14:
         source_port, destination_port, sequence, acknowledgment, flags = struct.unpack_from("!HHIIxB", body)
-        timestamp_option = body[20:(body[12] >> 4) * 4].partition(b"\x08\x0a")[2][:4]
+        options = body[20:(body[12] >> 4) * 4]
     else:
         source_port, destination_port = struct.unpack_from("!HH", body)
     source_address, tag = socket.inet_ntoa(data[12:16]), find_tag(body)
@@ -51,7 +58,7 @@ def parse_packet(timestamp, is_outgoing, data):
         tag = tag._replace(kind=Kind.REPLY)
     return Packet(timestamp, is_outgoing, protocol, (source_address, source_port),
                   (socket.inet_ntoa(data[16:20]), destination_port), tag, flags, sequence, acknowledgment,
-                  timestamp_option)
+                  options.partition(b"\x08\x0a")[2][:4], sack_blocks=parse_sack_blocks(options))
 
 
 def read_capture(path, interface_index=None):

@@ -1,5 +1,6 @@
 """Builds small synthetic records for test_checks."""
 
+import math
 import types
 
 from audit.capture import ACK, SYN, Packet
@@ -120,8 +121,25 @@ class RecordBuilder:
         self.record.flows[-1].end, self.record.flows[-1].stalls = end, stalls
         return self
 
-    def add_undelivered_replies(self, times):
-        """Client 1's TCP flow gets pure ACKs throughout, and not the reply that the server sends at `times`."""
+    def add_segments(self, transmissions, sack_time=math.inf, answer_time=105.1):
+        """Adds a TCP flow that times out at 105, although its probes are answered.
+
+        It sends each (time, index) of `transmissions`, with 1,000 bytes. The segment 2 is in a SACK block from
+        `sack_time` on, and the reply arrives at `answer_time`.
+        """
+        self.add_unanswered_connection(0).record.flows[-1].end = 105
+        tag, sequence = Tag(2, 2002, 1, Kind.REQUEST, Mode.LONG), 2 * 10**6 + 1
+        for time, index in transmissions:
+            self.add_request(2, 2002, (PUBLIC_ADDRESS, 2049), time, "tcp", tag=tag, sequence=sequence + 1000 * index)
+        for time in (tenths / 10 + 0.01 for tenths in range(1000, 1051)):
+            self.add_delivery(2, 2002, time, "tcp", flags=ACK, acknowledgment=sequence,
+                              sack_blocks=((sequence + 2000, sequence + 3000),) if time > sack_time else ())
+        return self.add_delivery(2, 2002, answer_time, "tcp", tag=tag._replace(kind=Kind.REPLY))
+
+    def add_undelivered_replies(self, times, arrival_time=None):
+        """Client 1's TCP flow gets pure ACKs throughout. It gets the reply of `times` only at `arrival_time`."""
+        if arrival_time:
+            self.add_delivery(1, 2001, arrival_time, "tcp", tag=build_tag(Kind.REPLY, port=2001))
         for time in times:
             self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1025), "tcp", tag=build_tag(Kind.REPLY, port=2001))
         for tenths in range(1001, 1100):

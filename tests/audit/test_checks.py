@@ -82,6 +82,14 @@ VIOLATIONS = {
         probe_replies=(100.2, 107))),
     "only_probes_pass_before_own_fault": ("check_flow_survival", lambda builder: builder.add_retransmissions(
         probe_replies=(100.2, 107)).add_event("disruption", clients=[2], start=102.3, end=110)),
+    "lost_bursts": ("check_flow_survival", lambda builder: builder.add_segments(
+        [(time, index) for time in (100.1, 102.2, 105.05) for index in range(3)])),
+    "only_the_last_segment_passes": ("check_flow_survival", lambda builder: builder.add_segments(
+        [(100.1, 0), (100.1, 1), (100.1, 2), (100.8, 0), (102.2, 0), (105.05, 0)], sack_time=100.1)),
+    "lost_tail_loss_probe": ("check_flow_survival", lambda builder: builder.add_segments(
+        [(100.1, 0), (100.1, 1), (100.1, 2), (102.2, 2), (105.05, 0)])),
+    "lost_bursts_of_replies": ("check_flow_survival", lambda builder: builder.add_undelivered_replies(
+        [100.1, 100.1, 102.2, 102.2, 105, 105], arrival_time=105.01)),
     "only_acknowledgments_pass": ("check_flow_survival", lambda builder: builder.add_undelivered_replies(
         [100.1, 100.3, 100.7, 101.5, 103.1])),
     "flow_log_loss_before_crash": ("check_flow_log", lambda builder: builder.add_flow(
@@ -269,6 +277,11 @@ PERMITTED_CHANGES = {
     "queued_reply": lambda builder: builder.add_delayed_reply(3.9),
     "reply_read_before_pause": lambda builder: builder.add_delayed_reply(4.1).add_pause(101.15, 105),
     "loss_during_overload": lambda builder: builder.add_overload().add_lossy_flow(25).add_echo_flow(),
+    "backoff_before_a_burst": lambda builder: builder.add_segments([(100.1, 2), (105.05, 0), (105.051, 1)]),
+    "acknowledged_tail_loss_probe": lambda builder: builder.add_segments(
+        [(100.1, 0), (100.1, 1), (100.1, 2), (102.2, 2), (105.05, 0)], sack_time=102.2),
+    "backoff_before_a_burst_of_replies": lambda builder: builder.add_undelivered_replies(
+        [100.1, 100.1, 105, 105.001], arrival_time=105.01),
     "short_loss_of_reply_data": lambda builder: builder.add_undelivered_replies([100.1, 100.3, 100.7, 101.5]),
     "paused_agent_requests_no_relay": lambda builder: builder.add_paused_loss().add_fault(
         "partition_border_from_host", BORDERS[1], "host-1", "out"),
@@ -348,6 +361,18 @@ def test_icmp_error_is_attributed_to_the_quoted_flow():
     quoted = bytes.fromhex("4500003c 00000000 40110000 0a000005 c6336401 07d01b58 00280000") + encode_payload(tag)
     error = bytes.fromhex("45000058 00000000 40010000 a9fe0101 0a000005 03030000 00000000") + quoted
     assert parse_packet(1, False, error) == Packet(1, False, "udp", SERVER, (PRIVATE_ADDRESS, 2000), tag, is_error=True)
+
+
+@pytest.mark.parametrize("options, expected_blocks", [
+    ("0101080a 01010500 00000002", ()),
+    ("0101080a 00000001 00000002 0101050a 00000003 00000004", ((3, 4),)),
+    ("01010512 00000003 00000004 00000005 00000006", ((3, 4), (5, 6))),
+], ids=["timestamps", "timestamps_and_sack", "sack"])
+def test_sack_blocks_are_parsed(options, expected_blocks):
+    header_length = 5 + len(options.split())
+    data = bytes.fromhex("45000040 00000000 40060000 c6336401 0a000005"
+                         f"1b5807d0 00000001 00000001 {header_length:x}0100100 00000000 {options}")
+    assert parse_packet(1, False, data).sack_blocks == expected_blocks
 
 
 @pytest.mark.parametrize("header, expected_kind", [
