@@ -1,10 +1,12 @@
 """A VM owns its ports: it reuses them at once, and no other VM gets their packets."""
 
+import itertools
 import random
 import socket
 import struct
 import time
 
+from attachments import receive_token
 from datagram_flows import DatagramFlow, open_udp_socket, receive_until_idle, repeat_in_background, send_from_ports
 from dev_cluster import wait_until
 from flow_region import PORTS_PER_ADDRESS, count_leased_ports, declare_gateway, declare_vm, declare_vms, list_leases
@@ -128,14 +130,19 @@ def test_resolver_gets_a_thousand_source_ports(start_region):
         server.bind((address, DNS_PORT))
         server.settimeout(10)
 
+    query_ids = itertools.count()
+
     def query_every_server():
         source_ports = []
-        for server in servers:
+        for server, query_id in zip(servers, query_ids):
             with socket.socket(type=socket.SOCK_DGRAM) as client:
                 client.settimeout(10)
-                client.sendto(struct.pack("!6H", 7, 0x0100, 0, 0, 0, 0), server.getsockname())
-                source = server.recvfrom(100)[1]
-                server.sendto(struct.pack("!6H", 7, 0x8100, 0, 0, 0, 0), source)
+                query = struct.pack("!6H", query_id, 0x0100, 0, 0, 0, 0)
+                client.sendto(query, server.getsockname())
+                # An earlier query arrives twice if the agent has repeated it for a stalled border.
+                source = receive_token(server, query, timeout=10)
+                assert source, f"query_id={query_id} did not arrive"
+                server.sendto(struct.pack("!6H", query_id, 0x8100, 0, 0, 0, 0), source)
                 client.recv(100)
             source_ports.append(source[1])
         return source_ports
