@@ -34,8 +34,8 @@ answered before that, and switched an announced migration early.
 
 ## Without a running connector
 
-**Address pairs and routes (N471).** A policy sees neither the sender's port nor its MAC address, and a match cannot negate `inport`. On the tenant's switch, an `allow` in the
-`from-lport` stage would override security groups, but they have no `to-lport` ACL for the router's port. There, one ACL for each switch drops the served addresses toward the internet, and
+**Address pairs and routes (N471).** A policy sees neither the sender's port nor its MAC address, and a match cannot negate `inport`. On the tenant's switch, the ACLs
+must not share a stage with security groups. They were first `to-lport`, which has exceptions of OVN's own (N650), and are now `apply-after-lb`. There, one ACL for each switch drops the served addresses toward the internet, and
 one for each VM allows its own port. That also covers ports that the connector has not seen. The ACL of N546 stays, because no operator's ACL overrides it.
 A reply's policy requires the VM's address in `reg0`, where ovn-northd keeps the next hop. That register is no stable interface: if a version moves it, replies are dropped.
 With 1,000 ports on overloaded cores, in three alternating runs, a new port's first reply took 870, 1,369 and 1,390 ms before, and 621, 1,140 and 1,328 ms after. All flows after a start took

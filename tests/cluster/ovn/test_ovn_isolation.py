@@ -132,7 +132,7 @@ def test_security_group_drops_the_previous_instances_replies_without_the_connect
         guest.plug_interface(host)
         guest.host = host  # The previous interface is gone.
         guest.select_host(host)
-        wait_for_ping(guest, peer.address)  # With the kernel's datapath, the group drops the router's own reply.
+        wait_for_ping(guest, peer.address)  # With the kernel's datapath, a ping of the router fails here.
         region.wait_for_chassis()
         assert not any(captures_reply(guest, flow) for _ in range(3))
 
@@ -162,11 +162,21 @@ def test_new_address_pair_cannot_use_a_neighbors_nat_without_the_connector(regio
         wait_until(flow.passes_both)
 
 
-def reaches_nat_port(sender, owner, destination):
+def create_unconfined_neighbor(owner, router):
+    """Returns a guest without port security that has the address of `owner` too."""
+    neighbor = Guest(router, "10.0.0.6")
+    router.region.run_nbctl(f"lsp-set-port-security {neighbor.name}")
+    wait_for_ping(neighbor, owner.address)
+    neighbor.namespace.run_script(f"ip address add {owner.address}/32 dev eth0")
+    router.region.wait_for_chassis()
+    return neighbor
+
+
+def reaches_nat_port(sender, owner, destination, source_port=0):
     """Returns whether a datagram of `sender`, from the address of `owner`, arrives at any agent's device."""
     client, token = sender.create_socket(), uuid.uuid4().bytes
-    client.bind((owner.address, 0))
-    with sender.region.namespaces[sender.host].call(
+    client.bind((owner.address, source_port))
+    with client, sender.region.namespaces[sender.host].call(
             lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))) as capture:
         for _ in range(3):
             client.sendto(token, (destination, 9))
@@ -181,11 +191,9 @@ def reaches_nat_port(sender, owner, destination):
 @pytest.mark.parametrize("has_uplink", [True, False], ids=["uplink", "no-uplink"])
 def test_only_a_guests_own_port_reaches_its_nat_port(region, has_uplink):
     router = Router(region, "shop", has_uplink)
-    owner, neighbor = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.6")
-    open_flow(owner)
+    owner = Guest(router, "10.0.0.5")
+    neighbor = create_unconfined_neighbor(owner, router)
     open_flow(neighbor)
-    region.run_nbctl(f"lsp-set-port-security {neighbor.name}")
-    neighbor.namespace.run_script(f"ip address add {owner.address}/32 dev eth0")
     wait_until(lambda: reaches_nat_port(owner, owner, "198.51.100.1"))
     passed_cases = []
 
@@ -216,6 +224,54 @@ def test_only_a_guests_own_port_reaches_its_nat_port(region, has_uplink):
     try_case("floating IP, to the transit network", "169.254.64.3")
 
     assert passed_cases == []
+
+
+def test_ovns_own_exceptions_for_dns_and_monitors_do_not_reach_a_nat_port(region):
+    router = Router(region, "shop")
+    owner = Guest(router, "10.0.0.5")
+    region.run_nbctl(f"--id=@dns create DNS records:web=10.0.0.5\nadd Logical_Switch {owner.switch} dns_records @dns")
+    wait_until(lambda: reaches_nat_port(owner, owner, "198.51.100.1", 53))
+
+    with region.interrupt_processes("paused", "central"):
+        neighbor = create_unconfined_neighbor(owner, router)
+        assert not reaches_nat_port(neighbor, owner, "198.51.100.1", 53)
+        monitor_mac_address = region.run_nbctl("get NB_Global . options:svc_monitor_mac")
+        router_mac_address = region.run_nbctl(f"get Logical_Router_Port lrp-{owner.switch} mac")
+        neighbor.namespace.run_script(f"""ip link set eth0 address {monitor_mac_address}
+            ip neighbor replace 10.0.0.1 lladdr {router_mac_address} dev eth0""")
+        assert not reaches_nat_port(neighbor, owner, "198.51.100.1")
+
+
+def passes_as_tracked_reply(region, *paused_names):
+    """Returns whether a neighbor reaches a guest's NAT port with a packet that its own conntrack zone expects."""
+    router = Router(region, "shop")
+    owner, peer = Guest(router, "10.0.0.5"), Guest(router, "10.0.0.7")
+    add_security_group(peer)
+    wait_until(lambda: reaches_nat_port(owner, owner, "198.51.100.1", 40000))
+    with region.interrupt_processes("paused", *paused_names):
+        neighbor = create_unconfined_neighbor(owner, router)
+        if not paused_names:
+            open_flow(Guest(router, "10.0.0.8"))  # The connector has then read the neighbor.
+        region.wait_for_chassis()
+        neighbor.namespace.run_script(f"ip address delete {owner.address}/32 dev eth0")
+        sender, receiver = neighbor.create_socket(), owner.create_socket()
+        sender.setsockopt(socket.SOL_IP, socket.IP_TRANSPARENT, 1)
+        sender.bind(("198.51.100.1", 9))
+        with receiver:
+            receiver.bind((owner.address, 40000))
+            wait_until(lambda: sender.sendto(b"first", (owner.address, 40000)) and receive_token(
+                receiver, b"first", 0.3))
+        neighbor.namespace.run_script(f"ip address add {owner.address}/32 dev eth0")
+        return any(reaches_nat_port(neighbor, owner, "198.51.100.1", 40000) for _ in range(6))
+
+
+def test_tracked_reply_of_a_neighbor_does_not_reach_a_nat_port(region):
+    assert not passes_as_tracked_reply(region)
+
+
+@mark_known_bug("N650", "until the central process has seen a neighbor's port, its tracked replies take a VM's NAT")
+def test_tracked_reply_of_a_neighbor_does_not_reach_a_nat_port_without_the_connector(region):
+    assert_fixed(not passes_as_tracked_reply(region, "central"), "the neighbor's packet reached the NAT port")
 
 
 def test_new_route_through_a_neighbor_gets_no_reply_without_the_connector(region):

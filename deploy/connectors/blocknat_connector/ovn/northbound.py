@@ -14,7 +14,7 @@ COLUMNS = {
     "Logical_Router_Policy": "priority match action nexthops external_ids",
     "Logical_Switch": "name ports acls external_ids",
     "Logical_Switch_Port": "name type addresses dynamic_addresses port_security parent_name options external_ids",
-    "ACL": "direction priority match action external_ids",
+    "ACL": "direction priority match action options external_ids",
     "Port_Group": "name ports acls external_ids",
     "NAT": "type external_ip logical_ip",
     "Load_Balancer": "vips protocol",

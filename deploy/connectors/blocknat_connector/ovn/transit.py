@@ -26,6 +26,8 @@ from blocknat_connector.ovn.topology import (MAX_PORT_COUNT, TRANSIT_NETWORK, Gu
 # These are the lowest, so that the operator's own policies prevail.
 DROP_PRIORITY, ALLOW_PRIORITY, REROUTE_PRIORITY, EXEMPTION_PRIORITY = range(1, 5)
 SOURCE_DROP_PRIORITY, SOURCE_ALLOW_PRIORITY, MAX_ACL_PRIORITY = 0, 1, 32767
+# Unlike the to-lport stage, this one has no exceptions for DNS replies and service monitors.
+SOURCE_CHECK_OPTIONS = {"apply-after-lb": "true"}
 # Where ovn-northd's routing stage leaves the IPv4 next hop for the policies.
 NEXT_HOP_REGISTER = "reg0"
 ROUTER_ADDRESS, UNUSED_NEXT_HOP = str(TRANSIT_NETWORK[1]), str(TRANSIT_NETWORK[2])
@@ -139,10 +141,11 @@ class Transit:
         def add_acl(priority: int, match: str, action: str) -> None:
             rows["ACL"].append({"direction": "from-lport", "priority": priority, "match": match, "action": action})
 
-        def add_group(group_name: str, port_ids: list[uuid.UUID], direction: str, priority: int, match: str,
-                      action: str) -> None:
+        def add_group(group_name: str, port_ids: list[uuid.UUID], priority: int, match: str, action: str,
+                      options: dict[str, str]) -> None:
             """The group's ACL applies on the switch of its ports."""
-            acl = NewRow("ACL", {"direction": direction, "priority": priority, "match": match, "action": action})
+            acl = NewRow("ACL", {"direction": "from-lport", "priority": priority, "match": match, "action": action,
+                                 "options": options})
             rows["Port_Group"].append({"name": group_name, "ports": sorted(port_ids), "acls": acl,
                                        "external_ids": owner | {GUARD_KEY: hashlib.sha256(match.encode()).hexdigest()}})
 
@@ -160,18 +163,20 @@ class Transit:
         add_policy(EXEMPTION_PRIORITY, f'ip4 && outport == "{name}" && ct.dnat', "drop")
         add_policy(EXEMPTION_PRIORITY, f'outport == "{name}" && ip4.dst == '
                                        f"{format_set(topology.local_destinations | {str(TRANSIT_NETWORK)})}", "drop")
-        # A match cannot negate `inport`, so each VM's own ACL overrides this one. Security groups have no to-lport ACL
-        # for a router's port, so neither overrides them.
+        # A match cannot negate `inport`, so each VM's own ACL overrides this one. Security groups are in an earlier
+        # stage, so neither overrides them.
         served_ids = {port.row_id for port in next_hops}
         for switch_id, (port_ids, match) in topology.source_checks.items():
             if port_ids := list(served_ids.intersection(port_ids)):
                 group_name = f"blocknat_sources_{self.router_id.hex}_{switch_id.hex}"
-                add_group(group_name, port_ids, "to-lport", SOURCE_DROP_PRIORITY,
-                          f"{match} && ip4.src == ${group_name}_ip4", "drop")
+                add_group(group_name, port_ids, SOURCE_DROP_PRIORITY, f"{match} && ip4.src == ${group_name}_ip4",
+                          "drop", SOURCE_CHECK_OPTIONS)
         for port_id, match in topology.guard_matches.items():
             group_name = f"blocknat_guard_{self.router_id.hex}_{port_id.hex}"
-            add_group(group_name, [port_id], "from-lport", MAX_ACL_PRIORITY, f"inport == @{group_name} && {match}",
-                      "drop")
+            port_match = f"inport == @{group_name} && {match}"
+            add_group(group_name, [port_id], MAX_ACL_PRIORITY, port_match, "drop", {})
+            # OVN passes what conntrack takes for a reply before any ACL, so these packets must skip conntrack.
+            add_group(f"{group_name}_untracked", [port_id], 0, port_match, "allow-stateless", {})
         if topology.uplinks:
             is_uplink = f"outport == {format_ports(topology.uplinks)}"
             if topology.subnets:  # A new port must not bypass the gateway's rules through OVN's SNAT.
@@ -184,9 +189,9 @@ class Transit:
         for port, next_hop in next_hops.items():
             nat_port_name, address_set = make_nat_port_name(port), f"${port.group_name}_ip4"
             router_ports, mac_addresses = format_ports(port.router_ports), format_set(port.router_mac_addresses)
-            add_group(port.group_name, [port.row_id], "to-lport", SOURCE_ALLOW_PRIORITY,
+            add_group(port.group_name, [port.row_id], SOURCE_ALLOW_PRIORITY,
                       f"inport == @{port.group_name} && eth.dst == {mac_addresses} && ip4.src == {address_set}",
-                      "allow")
+                      "allow", SOURCE_CHECK_OPTIONS)
             rows["Logical_Switch_Port"].append({
                 "name": nat_port_name, "type": "localport", "options": {},
                 "addresses": [f"{get_gateway_mac_address(port.addresses[0])} {next_hop}"],
