@@ -42,6 +42,8 @@ classes is now ignored, and a host's own traffic must be below a VM's for that V
 A flood limit used to double its admitted packets each second until a backlog appeared, which overflowed the socket and lost 2 to 15% of other
 addresses' replies (N361). It now probes only below a sixteenth of the rate that last saturated the agent. With an eighth, three runs lost 0, 0 and 0.9%.
 
+Stalls took the limit below the rate of quiet VMs, which now have a limit of their own ([N580](../bugs/agent/N580-stalls-refuse-quiet-vms.md)).
+
 ## Targets that are missed (N420)
 
 [The figures](../../docs/performance/overload.md) meet the targets for refusals, time-outs, broken flows and recovery. These remain:

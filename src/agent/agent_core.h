@@ -73,6 +73,8 @@ class AgentCore {
   /// The caller reports the state of its receive queues here.
   AdmissionControl& get_admission() { return admission_; }
   const AdmissionControl& get_admission() const { return admission_; }
+  /// Calls AdmissionControl::attribute_dropped_syns for the VM on a port of the stand-in link.
+  void attribute_dropped_syns(Endpoint peer, std::uint32_t port_number, std::size_t syn_count);
   /// Calls `update` for the VMs of every host.
   void update_limits(const nat::LimitUpdater& update);
   /// The caller reports the state of its tunnel queue here, and enforces the limits.

@@ -154,6 +154,17 @@ void AgentCore::read_link_datagram(const Datagram& datagram, MonotonicTime curre
   }
 }
 
+void AgentCore::attribute_dropped_syns(Endpoint peer, std::uint32_t port_number,
+                                       std::size_t syn_count) {
+  const std::optional<PortHandle> first_port = ports_.find_link_peer(peer);
+  if (const PortOwner* owner =
+          first_port ? ports_.find_owner(*first_port | port_number) : nullptr) {
+    if (const auto* vm = hosts_[owner->host_index]->get_translator().find_vm(owner->vm_index)) {
+      admission_.attribute_dropped_syns(vm->get_id(), syn_count);
+    }
+  }
+}
+
 void AgentCore::handle_control_frame(Endpoint sender, const tunnel::Frame& frame,
                                      HostIndex host_index, MonotonicTime current_time) {
   const Ipv4Address source = sender.address;

@@ -126,6 +126,9 @@ void SocketReader::handle_link_slice(std::span<const Datagram> datagrams,
     if (const std::size_t count = syn_filter_.remove_syns(datagram, delay, current_time)) {
       dropped_syn_count_ += count;
       core_.get_admission().record_shared_drop(count, current_time);
+      for (const auto& [port_number, heavy_count] : syn_filter_.get_heavy_drop_counts()) {
+        core_.attribute_dropped_syns(datagram.peer, port_number, heavy_count);
+      }
     }
   }
   core_.handle_link_datagrams(filtered_datagrams, current_time);
@@ -141,7 +144,7 @@ void SocketReader::report_backlog(MonotonicTime start_time) {
       tunnel_socket_.get_counters().expired_count +
       (link_socket_ != nullptr ? link_socket_->get_counters().expired_count : 0);
   if (std::exchange(reported_expired_count_, expired_count) != expired_count) {
-    core_.get_admission().record_shared_drop(/*syn_count=*/0, current_time);
+    core_.get_admission().record_shared_discard(current_time);
   }
   core_.get_admission().record_shared_read(
       cpu_wait_meter_.add_wait({start_time, current_time, has_backlog()}), [this] {

@@ -12,16 +12,19 @@ struct FlowLoad {
   double highest_flow_rate = 0;
   double total_flow_rate = 0;
   double packet_rate = 0;
+  /// The part of `total_flow_rate` from light VMs, which have not reached a limit.
+  double light_flow_rate = 0;
 };
 
 /// Finds the one limit on each VM's new flows per second at which a queue stays short. The heaviest
-/// VMs reach it first, so the queue's capacity is shared max-min fairly.
+/// VMs reach it first, so the queue's capacity is shared max-min fairly. Stalls and the work that
+/// was admitted earlier can take that limit far below the fair share, so light VMs have their own.
 /// journal/decisions/admission-control.md has the reasons for the constants.
 class FlowRateController {
  public:
   /// No overload refuses a VM that opens fewer flows per second.
   static constexpr double kMinLimit = 1;
-  /// Below this the limit falls slowly, so that only an overload by many light VMs takes it there.
+  /// A light VM may open this many, unless light VMs cause the overload.
   static constexpr double kLightFlowRate = 16;
   /// With more packets for each new flow, the load is bulk traffic or a flood, which refusals would
   /// not relieve.
@@ -33,16 +36,22 @@ class FlowRateController {
   std::optional<double> get_limit() const {
     return limit_ != 0 ? std::optional(limit_) : std::nullopt;
   }
+  /// Returns what a light VM may open if get_limit is lower. At most kLightFlowRate.
+  double get_light_limit() const { return light_limit_; }
 
  private:
-  void lower_limit(double fraction);
+  bool is_limit_unused() const;
+  void lower_limit(double fraction, bool is_lasting);
   void raise_limit(MonotonicTime current_time);
 
   /// 0 for none.
   double limit_ = 0;
   double return_limit_ = 0;
-  /// A decaying maximum and two decaying sums.
+  double light_limit_ = kLightFlowRate;
+  /// A decaying maximum and three decaying sums.
   FlowLoad load_;
+  /// An exponential average.
+  double idle_fraction_ = 0;
   /// The consecutive samples with a permanent backlog, and those that have raised the limit.
   int saturated_count_ = 0;
   int increase_count_ = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 
@@ -20,14 +21,20 @@ class HeavySenders {
   /// Counts a packet. Returns true if `sender` has more than a quarter of the count of an average
   /// packet's sender, so that light senders together have a small part of the packets.
   bool record_packet(std::uint64_t sender, MonotonicTime current_time);
+  /// Returns the part of the recent packets for which record_packet has returned false.
+  double get_light_fraction() const { return light_count_ / std::max(packet_count_, 1.0); }
 
  private:
+  bool count_packet(std::uint64_t sender);
   void decay_counts(MonotonicTime current_time);
 
   boost::unordered_flat_map<std::uint64_t, std::uint32_t> counts_;
   /// The second divided by the first is the count of an average packet's sender.
   std::uint64_t count_sum_ = 0;
   std::uint64_t count_square_sum_ = 0;
+  /// These two include the senders that have no entry.
+  double packet_count_ = 0;
+  double light_count_ = 0;
   MonotonicTime decay_time_;
 };
 

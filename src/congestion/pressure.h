@@ -17,6 +17,8 @@ struct Pressure {
   bool is_draining = false;
   /// The backlog has lasted longer than a stall or a burst explains. Only this starts a limit.
   bool is_lasting = false;
+  /// The part of the interval in which the reader had nothing to read, or 0 if that is unknown.
+  double idle_fraction = 0;
 };
 
 }  // namespace blocknat::congestion

@@ -26,6 +26,8 @@ void QueueMonitor::advance_episode(const Read& read) {
   if (has_waited || read.has_backlog || read.is_slow()) {
     const MonotonicTime wait_start_time = has_waited ? previous.end_time : read.start_time;
     sample_backlog_duration_ += read.end_time - std::max(wait_start_time, sample_start_time_);
+  } else {
+    sample_read_duration_ += read.end_time - read.start_time;
   }
 }
 
@@ -33,10 +35,15 @@ Pressure QueueMonitor::take_sample(MonotonicTime current_time) {
   const Duration interval = current_time - std::exchange(sample_start_time_, current_time);
   const Duration backlog_duration = std::exchange(sample_backlog_duration_, {});
   const auto start_size = static_cast<double>(std::exchange(sample_start_size_, queue_size_));
-  return {
-      .backlog_fraction = interval > 0s ? to_seconds(backlog_duration) / to_seconds(interval) : 0,
-      .is_draining = static_cast<double>(queue_size_) < kDrainingSizeRatio * start_size,
-      .is_lasting = episode_duration_ >= grace_period_};
+  const Duration read_duration = std::exchange(sample_read_duration_, {});
+  const Duration idle_duration = std::max(interval - backlog_duration - read_duration, Duration{});
+  const auto to_fraction = [=](Duration duration) {
+    return interval > 0s ? to_seconds(duration) / to_seconds(interval) : 0;
+  };
+  return {.backlog_fraction = to_fraction(backlog_duration),
+          .is_draining = static_cast<double>(queue_size_) < kDrainingSizeRatio * start_size,
+          .is_lasting = episode_duration_ >= grace_period_,
+          .idle_fraction = read_duration > 0s ? to_fraction(idle_duration) : 0};
 }
 
 }  // namespace blocknat::congestion

@@ -40,6 +40,7 @@ class QueueMonitor {
   /// is unknown. It is called only during a backlog, and at most every kSizeInterval.
   void record_read(const Read& read, const std::invocable auto& query_size) {
     if (!read.has_backlog && !is_in_episode_ && !read.is_slow()) [[likely]] {
+      sample_read_duration_ += read.end_time - read.start_time;
       return;
     }
     advance_episode(read);
@@ -57,7 +58,8 @@ class QueueMonitor {
   /// Returns for how long the reader has worked without emptying its queue.
   Duration get_backlog_duration() const { return episode_duration_; }
 
-  /// Ends a sample interval. The result has no `loss_fraction`.
+  /// Ends a sample interval. The result has no `loss_fraction`, and an `idle_fraction` only if a
+  /// read without a backlog had a duration.
   Pressure take_sample(MonotonicTime current_time);
 
  private:
@@ -73,6 +75,8 @@ class QueueMonitor {
   std::size_t queue_size_ = 0;
 
   MonotonicTime sample_start_time_;
+  /// Of the reads that are not part of `sample_backlog_duration_`.
+  Duration sample_read_duration_{};
   /// Includes the stalls, unlike `episode_duration_`.
   Duration sample_backlog_duration_{};
   std::size_t sample_start_size_ = 0;

@@ -27,7 +27,7 @@ struct ControlFrame {
   boost::endian::big_uint32_t host_id = 0;
   /// The incarnation of a Probe, the membership digest and border ID of a ProbeReply, the lease ID
   /// of a Fenced, the border address of a PathCheck or BorderNotice, the address and ID of a
-  /// BorderMember, or a token.
+  /// BorderMember, a token, or the rate or limit of light VMs.
   boost::endian::big_uint64_t identifier = 0;
   /// The sequence of a Probe or ProbeReply, the lifetime of a BorderNotice in milliseconds, the
   /// address in an AddressProbe or EgressPermit, a witness clock, the count of an EgressRequest,
@@ -189,6 +189,7 @@ void append_control(Bundler& bundler, Endpoint destination, const FlowRateReport
   append_frame(bundler, destination, {},
                {.kind = FrameKind::FlowRateReport,
                 .host_id = report.host_id.get_value(),
+                .identifier = report.light_rate,
                 .argument = report.highest_rate,
                 .flags = report.total_rate});
 }
@@ -197,6 +198,7 @@ void append_control(Bundler& bundler, Endpoint destination, const FlowRateLimit&
   append_frame(bundler, destination, {},
                {.kind = FrameKind::FlowRateLimit,
                 .host_id = limit.host_id.get_value(),
+                .identifier = limit.light_limit,
                 .argument = limit.limit,
                 .flags = limit.is_congested ? kCongestedFlag : 0});
 }
@@ -295,12 +297,13 @@ UplinkReport Frame::get_uplink_report() const {
 
 FlowRateReport Frame::get_flow_rate_report() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(), frame.argument, frame.flags};
+  return {get_host_id(), frame.argument, frame.flags, static_cast<std::uint32_t>(frame.identifier)};
 }
 
 FlowRateLimit Frame::get_flow_rate_limit() const {
   const ControlFrame frame = load_frame(bytes_);
-  return {get_host_id(), frame.argument, (frame.flags & kCongestedFlag) != 0};
+  return {get_host_id(), frame.argument, (frame.flags & kCongestedFlag) != 0,
+          static_cast<std::uint32_t>(frame.identifier)};
 }
 
 std::size_t FrameReader::get_control_frame_size() const {

@@ -213,9 +213,10 @@ struct EgressPermit {
 /// Agent to a border that is congested: the new flows per second that the host has admitted.
 struct FlowRateReport {
   HostId host_id;
-  /// Those of its busiest VM, and of all.
+  /// Those of its busiest VM, of all, and of the light ones.
   std::uint32_t highest_rate = 0;
   std::uint32_t total_rate = 0;
+  std::uint32_t light_rate = 0;
 
   bool operator==(const FlowRateReport&) const = default;
 };
@@ -227,6 +228,8 @@ struct FlowRateLimit {
   std::uint32_t limit = 0;
   /// As in a ProbeReply.
   bool is_congested = false;
+  /// A light VM may open this many if `limit` is lower.
+  std::uint32_t light_limit = 0;
 
   bool operator==(const FlowRateLimit&) const = default;
 };

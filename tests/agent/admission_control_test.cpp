@@ -31,7 +31,8 @@ class AdmissionControlTest : public testing::Test {
 
   void send_limit(Endpoint border, std::uint32_t limit, bool is_congested = true) {
     harness.deliver_frames([&](Bundler& bundler) {
-      tunnel::append_control(bundler, border, tunnel::FlowRateLimit{kHostId, limit, is_congested});
+      tunnel::append_control(bundler, border,
+                             tunnel::FlowRateLimit{kHostId, limit, is_congested, light_limit});
     });
   }
 
@@ -45,6 +46,29 @@ class AdmissionControlTest : public testing::Test {
     }
   }
 
+  /// Makes a border congested while the VM is idle, and applies a limit of 2.
+  void start_low_limit() {
+    harness.send_request(4000);
+    for (auto& [border, reply] : harness.border_replies) {
+      reply.is_congested = true;
+    }
+    offer_burst(0, 500ms);
+  }
+
+  /// Offers `flow_count` flows at once and waits. Returns how many the agent has admitted.
+  std::size_t offer_burst(std::size_t flow_count, Duration pause) {
+    std::size_t admitted_count = 0;
+    for (std::size_t index = 0; index < flow_count; ++index) {
+      admitted_count += harness.send_request(next_port++) ? 1 : 0;
+    }
+    for (Duration elapsed{}; elapsed < pause; elapsed += congestion::kSampleInterval) {
+      harness.advance_time(congestion::kSampleInterval);
+      send_limit(harness.tunneled_packets.front().border, 2, /*is_congested=*/true);
+    }
+    return admitted_count;
+  }
+
+  std::uint32_t light_limit = 16;
   AgentHarness harness;
   std::uint16_t next_port = 5000;
 };
@@ -82,6 +106,52 @@ TEST_F(AdmissionControlTest, LimitOfASilentBorderExpires) {
   EXPECT_NEAR(offer_flows(1s), 1, 2);
   offer_flows(congestion::kSampleInterval);
   EXPECT_EQ(offer_flows(100ms), 100U);
+}
+
+TEST_F(AdmissionControlTest, LowLimitRefusesNoFlowOfALightVm) {
+  start_low_limit();
+  ASSERT_EQ(harness.core->get_admission().get_border_limit(), 2);
+
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_EQ(offer_burst(30, 2s), 30U) << "a stall has bunched the flows of two seconds";
+  }
+  for (int round = 0; round < 100; ++round) {
+    EXPECT_EQ(offer_burst(3, 200ms), 3U);
+  }
+}
+
+TEST_F(AdmissionControlTest, LightVmKeepsItsBurstWhenTheLimitFalls) {
+  start_low_limit();
+  harness.advance_time(congestion::kSampleInterval);
+  send_limit(harness.tunneled_packets.front().border, 1000);
+
+  EXPECT_EQ(offer_burst(1, 100ms), 1U);
+  EXPECT_EQ(offer_burst(30, 0s), 30U);
+}
+
+TEST_F(AdmissionControlTest, VmThatExceedsTheLightLimitGetsTheLowLimitUntilItPauses) {
+  start_low_limit();
+
+  EXPECT_EQ(offer_burst(100, 500ms), 33U);
+  EXPECT_EQ(offer_burst(8, 2500ms), 1U);
+  EXPECT_EQ(offer_burst(30, 0s), 30U);
+}
+
+TEST_F(AdmissionControlTest, VmWhoseSynsWereDroppedGetsNoBurst) {
+  start_low_limit();
+  harness.core->update_limits([&](const flow::VmState& state, flow::VmLimits& /*limits*/) {
+    harness.core->get_admission().attribute_dropped_syns(VmId(state.vm_id), 100);
+  });
+  offer_burst(0, 1s);
+
+  EXPECT_EQ(offer_burst(30, 0s), 1U);
+}
+
+TEST_F(AdmissionControlTest, AppliesALoweredLightLimit) {
+  light_limit = 4;
+  start_low_limit();
+
+  EXPECT_EQ(offer_burst(30, 0s), 5U);
 }
 
 TEST_F(AdmissionControlTest, IgnoresALimitThatItHasNotRequested) {

@@ -58,7 +58,7 @@ TEST(SynFilterTest, KeepsEveryOtherByteInOrder) {
   }
 }
 
-TEST(SynFilterTest, DropsTheSynsOfAHeavyVmFirst) {
+TEST(SynFilterTest, DropsTheSynsOfLightVmsOnlyIfTheyAreMany) {
   SynFilter filter;
   const auto count_drops = [&](std::uint32_t port_number, Duration queue_delay) {
     Bytes record = make_record(IpProtocol::Tcp, kTcpSyn, port_number, 40);
@@ -69,8 +69,13 @@ TEST(SynFilterTest, DropsTheSynsOfAHeavyVmFirst) {
     ASSERT_EQ(count_drops(1, SynFilter::kMaxHeavyDelay), 0U);
   }
   EXPECT_EQ(count_drops(1, SynFilter::kMaxDelay), 1U);
-  EXPECT_EQ(count_drops(2, SynFilter::kMaxDelay), 0U);
+  EXPECT_EQ(filter.get_heavy_drop_counts(), (SynFilter::PortCounts{{1, 1}}));
+  EXPECT_EQ(count_drops(2, 10s), 0U);
+  for (std::uint32_t port_number = 3; port_number < 20; ++port_number) {
+    ASSERT_EQ(count_drops(port_number, SynFilter::kMaxDelay), 0U);
+  }
   EXPECT_EQ(count_drops(2, SynFilter::kMaxDelay + 1ms), 1U);
+  EXPECT_TRUE(filter.get_heavy_drop_counts().empty());
 }
 
 /// A reader whose first batch takes longer than a SYN may wait.

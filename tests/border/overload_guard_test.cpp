@@ -42,7 +42,7 @@ class OverloadGuardTest : public testing::Test {
       counters.outbound_packets.increment(packets_per_flow);
       guard.record_read({current_time, current_time, has_backlog}, [] { return 0U; });
       if (elapsed % congestion::kSampleInterval == 0s) {
-        answer = limits.answer_report({kHeavyHost, 1000, 1000}, current_time);
+        answer = limits.answer_report({kHeavyHost, 1000, 1000, light_rate}, current_time);
         guard.take_sample(current_time);
       }
     }
@@ -53,6 +53,7 @@ class OverloadGuardTest : public testing::Test {
     return {filtered.bytes.begin(), filtered.bytes.end()};
   }
 
+  std::uint32_t light_rate = 0;
   FlowRateLimits limits;
   ForwarderCounters counters;
   OverloadGuard guard{limits, counters, {}};
@@ -81,6 +82,16 @@ TEST_F(OverloadGuardTest, LimitsNewFlowsOnlyDuringALastingBacklog) {
   EXPECT_LT(answer.limit, 1000U);
   run_worker(3s, /*has_backlog=*/false);
   EXPECT_EQ(answer, tunnel::FlowRateLimit{kHeavyHost});
+}
+
+TEST_F(OverloadGuardTest, LowersTheLightLimitOnlyIfLightVmsOpenMostFlows) {
+  light_rate = 400;
+  run_worker(1500ms, /*has_backlog=*/true);
+  ASSERT_LT(answer.limit, 8U);
+  EXPECT_EQ(answer.light_limit, 16U);
+  light_rate = 900;
+  run_worker(400ms, /*has_backlog=*/true);
+  EXPECT_LT(answer.light_limit, 16U);
 }
 
 TEST_F(OverloadGuardTest, BulkTrafficLimitsNoNewFlow) {

@@ -33,11 +33,18 @@ class OverloadModelTest : public testing::Test {
   /// `rates` has each VM's new flows per second.
   Outcome run_reader(const std::vector<double>& rates, Duration duration, bool is_stalled = false) {
     Outcome outcome{.refused_rates = std::vector<double>(rates.size())};
+    refusal_times.resize(rates.size());
     const double weight = to_seconds(kStep) / to_seconds(duration);
     for (Duration elapsed{}; elapsed < duration; elapsed += kStep) {
       FlowLoad load;
       for (std::size_t index = 0; index < rates.size(); ++index) {
-        const double rate = std::min(rates[index], applied_limit);
+        const bool is_light =
+            rates[index] <= applied_light_limit && current_time >= refusal_times[index] + 2s;
+        const double rate = is_light ? rates[index] : std::min(rates[index], applied_limit);
+        if (rate < rates[index]) {
+          refusal_times[index] = current_time;
+        }
+        load.light_flow_rate += is_light ? rate : 0;
         outcome.refused_rates[index] += weight * (rates[index] - rate);
         load.highest_flow_rate = std::max(load.highest_flow_rate, rate);
         load.total_flow_rate += rate;
@@ -57,14 +64,17 @@ class OverloadModelTest : public testing::Test {
 
   void read_queue(const FlowLoad& load) {
     const double packet_capacity = kPacketsPerFlow * flow_capacity;
+    const auto read_duration = std::chrono::duration_cast<Duration>(
+        std::chrono::duration<double>(std::min(queue_size / packet_capacity, to_seconds(kStep))));
     queue_size = std::clamp(queue_size - packet_capacity * to_seconds(kStep), 0.0,
                             max_queue_seconds * packet_capacity);
-    monitor.record_read({current_time, current_time, queue_size > 32},
+    monitor.record_read({current_time - read_duration, current_time, queue_size > 32},
                         [this] { return static_cast<std::size_t>(queue_size); });
     if (current_time >= sample_time + kSampleInterval) {
       sample_time = current_time;
       // A border's limit reaches the hosts one sample late.
       applied_limit = controller.get_limit().value_or(INFINITY);
+      applied_light_limit = controller.get_light_limit();
       controller.record_sample(monitor.take_sample(current_time), load, current_time);
     }
   }
@@ -85,8 +95,11 @@ class OverloadModelTest : public testing::Test {
   double bulk_packet_rate = 0;
   double queue_size = 0;
   double applied_limit = INFINITY;
+  double applied_light_limit = FlowRateController::kLightFlowRate;
   MonotonicTime current_time{100s};
   MonotonicTime sample_time;
+  /// By VM.
+  std::vector<MonotonicTime> refusal_times;
 };
 
 TEST_F(OverloadModelTest, RefusesOnlyTheExcessOfTheHeavyVms) {
@@ -125,6 +138,55 @@ TEST_F(OverloadModelTest, FindsACapacityThatHasReturnedWithinTwoSeconds) {
   flow_capacity *= 5;
   run_reader(rates, 2s);
   EXPECT_EQ(std::ranges::max(run_reader(rates, 1s).refused_rates), 0);
+}
+
+TEST_F(OverloadModelTest, StallsDuringAFloodRefuseNoQuietVmAndKeepHalfOfTheGoodput) {
+  flow_capacity = 1600;
+  max_queue_seconds = 0.25;
+  Random random(1);
+  const std::vector<double> rates = make_rates(4 * flow_capacity);
+  double admitted_rate = 0;
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_EQ(
+        run_reader(rates, random.draw_duration(50ms, 700ms), /*is_stalled=*/true).refused_rates[0],
+        0);
+    const Outcome outcome = run_reader(rates, 1s);
+    ASSERT_EQ(outcome.refused_rates[0], 0) << index;
+    admitted_rate += outcome.admitted_rate / 100;
+  }
+  EXPECT_GT(admitted_rate, 0.5 * flow_capacity);
+}
+
+TEST_F(OverloadModelTest, BacklogOfEarlierFlowsRefusesNoQuietVm) {
+  flow_capacity = 1600;
+  max_queue_seconds = 10;
+  const std::vector<double> rates = make_rates(4 * flow_capacity);
+  // As the replies and retransmissions of the flows from before the limit do.
+  bulk_packet_rate = kPacketsPerFlow * flow_capacity;
+  EXPECT_EQ(run_reader(rates, 1500ms).refused_rates[0], 0);
+  ASSERT_LT(controller.get_limit().value(), kQuietRate);
+  bulk_packet_rate = queue_size = 0;
+
+  EXPECT_EQ(run_reader(rates, 1s).refused_rates[0], 0);
+  EXPECT_GT(run_reader(rates, 1s).admitted_rate, 0.5 * flow_capacity);
+}
+
+TEST_F(OverloadModelTest, BriefBacklogsAfterAFloodDoNotKeepItsLimit) {
+  run_reader(make_rates(4 * flow_capacity), 3s);
+  const std::vector<double> rates = make_rates(0.1 * flow_capacity);
+  for (int index = 0; index < 7; ++index) {
+    run_reader(rates, 100ms, /*is_stalled=*/true);
+    run_reader(rates, 200ms);
+  }
+  EXPECT_FALSE(controller.get_limit());
+}
+
+TEST_F(OverloadModelTest, LimitsManyLightVmsBesideAHeavyOne) {
+  flow_capacity = 1000;
+  std::vector<double> rates(300, 10);
+  rates[0] = 50'000;
+  run_reader(rates, 4s);
+  EXPECT_NEAR(run_reader(rates, 10s).admitted_rate, 950, 50);
 }
 
 TEST_F(OverloadModelTest, RefusesNothingAfterStalls) {

@@ -19,7 +19,8 @@ using VmVisitor = std::function<void(const nat::LimitUpdater&)>;
 /// Limits the VMs' new flows while a queue on their path is overloaded, so that the excess is
 /// refused explicitly and established flows lose no packets. The agent's shared queues and each
 /// border have one limit for all VMs. A VM's own queue and its part of the uplink limit only that
-/// VM. The lowest one goes into the flow::VmLimits, where every packet path enforces it.
+/// VM. The lowest one goes into the flow::VmLimits, where every packet path enforces it. A VM that
+/// has not exceeded the higher limit for light VMs gets that one instead of the common limit.
 ///
 /// Without a backlog it reads no counter and has no deadline.
 class AdmissionControl {
@@ -48,11 +49,20 @@ class AdmissionControl {
       start_sampling(read.end_time);
     }
   }
-  /// Reports dropped packets, of which `syn_count` are known to be SYNs.
-  void record_shared_drop(std::size_t syn_count, MonotonicTime current_time) {
-    shared_queue_.dropped_flow_count += syn_count;
+  /// Reports that a queue has expired.
+  void record_shared_discard(MonotonicTime current_time) {
+    shared_queue_.was_discarded = true;
     shared_queue_.monitor.record_drop(current_time);
   }
+  /// Reports dropped SYNs, which count as those of light VMs until attribute_dropped_syns.
+  void record_shared_drop(std::size_t syn_count, MonotonicTime current_time) {
+    shared_queue_.dropped_flow_count += syn_count;
+    shared_queue_.light_flow_count += static_cast<double>(syn_count);
+    shared_queue_.monitor.record_drop(current_time);
+  }
+  /// Names the sender of dropped SYNs, which is heavy although it opens few flows and has no
+  /// refusal.
+  void attribute_dropped_syns(VmId vm_id, std::size_t syn_count);
   /// Reports a batch from the VM's own queue.
   void record_vm_read(VmId vm_id, std::size_t packet_count, std::size_t new_flow_count,
                       MonotonicTime current_time);
@@ -80,19 +90,25 @@ class AdmissionControl {
   struct Queue {
     explicit Queue(Duration grace_period) : monitor(grace_period) {}
 
-    /// Returns false if the queue has neither a backlog nor a limit.
-    bool take_sample(double highest_flow_rate, MonotonicTime current_time);
+    /// `vm_load` has the rates of the VMs that use the queue. Returns false if the queue has
+    /// neither a backlog nor a limit.
+    bool take_sample(const congestion::FlowLoad& vm_load, MonotonicTime current_time);
 
     congestion::QueueMonitor monitor;
     congestion::FlowRateController controller;
     std::size_t packet_count = 0;
     std::size_t flow_count = 0;
     std::size_t dropped_flow_count = 0;
+    /// Until take_sample adds the admitted flows, only those that were dropped.
+    double light_flow_count = 0;
+    bool was_discarded = false;
     MonotonicTime sample_time;
   };
 
   void start_sampling(MonotonicTime current_time);
-  void read_counters(MonotonicTime current_time);
+  /// Returns the VMs' rates of new flows since the previous call.
+  congestion::FlowLoad read_counters(MonotonicTime current_time);
+  std::optional<double> get_common_limit() const;
   std::optional<double> find_own_limit(VmId vm_id) const;
   void publish_limits(MonotonicTime current_time);
 

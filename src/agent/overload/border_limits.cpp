@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "congestion/flow_rate_controller.h"
-
 namespace blocknat::agent {
 namespace {
 
@@ -33,21 +31,23 @@ void BorderLimits::handle_limit(Ipv4Address source, const tunnel::FlowRateLimit&
     return;
   }
   entry->second.limit = limit.limit;
+  entry->second.light_limit = limit.light_limit;
   entry->second.end_time = entry->second.limit_end_time = current_time + kLifetime;
 }
 
-void BorderLimits::send_reports(double highest_rate, double total_rate,
-                                MonotonicTime current_time) {
+void BorderLimits::send_reports(const congestion::FlowLoad& load, MonotonicTime current_time) {
   std::erase_if(borders_, [=](const auto& entry) { return current_time >= entry.second.end_time; });
   for (auto& [address, border] : borders_) {
     if (current_time >= border.limit_end_time) {
       border.limit = 0;
     }
     // A host whose VMs no limit can reach adds no report to the border's load.
-    if (highest_rate > kMinLimit || border.limit != 0) {
-      tunnel::append_control(tunnel_, border.endpoint,
-                             tunnel::FlowRateReport{border.host_id, to_wire_rate(highest_rate),
-                                                    to_wire_rate(total_rate)});
+    if (load.highest_flow_rate > kMinLimit || border.limit != 0) {
+      tunnel::append_control(
+          tunnel_, border.endpoint,
+          tunnel::FlowRateReport{border.host_id, to_wire_rate(load.highest_flow_rate),
+                                 to_wire_rate(load.total_flow_rate),
+                                 to_wire_rate(load.light_flow_rate)});
     }
   }
 }
@@ -58,6 +58,16 @@ std::optional<double> BorderLimits::get_limit() const {
     if (border.limit != 0) {
       const double limit = std::max<double>(border.limit, kMinLimit);
       lowest_limit = std::min(limit, lowest_limit.value_or(limit));
+    }
+  }
+  return lowest_limit;
+}
+
+double BorderLimits::get_light_limit() const {
+  double lowest_limit = congestion::FlowRateController::kLightFlowRate;
+  for (const auto& [address, border] : borders_) {
+    if (border.limit != 0) {
+      lowest_limit = std::min<double>(lowest_limit, border.light_limit);
     }
   }
   return lowest_limit;

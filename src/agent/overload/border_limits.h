@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 
+#include "congestion/flow_rate_controller.h"
 #include "protocol/tunnel.h"
 
 namespace blocknat::agent {
@@ -20,11 +21,13 @@ class BorderLimits {
   void handle_limit(Ipv4Address source, const tunnel::FlowRateLimit& limit,
                     MonotonicTime current_time);
   /// Called in each sample interval while has_congested_border.
-  void send_reports(double highest_rate, double total_rate, MonotonicTime current_time);
+  void send_reports(const congestion::FlowLoad& load, MonotonicTime current_time);
 
   bool has_congested_border() const { return !borders_.empty(); }
   /// Returns the lowest limit, because replies arrive through every border.
   std::optional<double> get_limit() const;
+  /// See congestion::FlowRateController::get_light_limit.
+  double get_light_limit() const;
 
  private:
   struct Border {
@@ -33,6 +36,7 @@ class BorderLimits {
     MonotonicTime end_time;
     /// 0 for none.
     std::uint32_t limit = 0;
+    std::uint32_t light_limit = 0;
     MonotonicTime limit_end_time;
   };
 

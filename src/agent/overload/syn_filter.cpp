@@ -22,10 +22,15 @@ bool is_syn_packet(std::span<const std::uint8_t> packet) {
 
 std::size_t SynFilter::remove_syns(Datagram& datagram, Duration queue_delay,
                                    MonotonicTime current_time) {
+  heavy_drop_counts_.clear();
   const auto is_too_late = [&](std::uint32_t port_number) {
     const bool is_heavy =
         senders_.record_packet(hash_value(datagram.peer) + port_number, current_time);
-    return queue_delay > (is_heavy ? kMaxHeavyDelay : kMaxDelay);
+    if (is_heavy && queue_delay > kMaxHeavyDelay) {
+      ++heavy_drop_counts_[port_number];
+      return true;
+    }
+    return queue_delay > kMaxDelay && senders_.get_light_fraction() > kMaxSparedFraction;
   };
   std::span<std::uint8_t>& bytes = datagram.bytes;
   std::size_t syn_count = 0;

@@ -8,8 +8,6 @@
 namespace blocknat::agent {
 namespace {
 
-constexpr double kAveragingSeconds = 0.7;
-
 std::array<DirectionLoad, 2> read_totals(const flow::VmState& state, const flow::VmLimits& limits) {
   nat::VmStatus status;
   nat::read_traffic_counters(state, status);
@@ -34,8 +32,6 @@ TrafficMeter::Vm& TrafficMeter::read_flow_count(const flow::VmState& state,
   vm.interval_seconds = is_new ? 0 : to_seconds(current_time - previous_time);
   if (const double seconds = vm.interval_seconds; seconds > 0) {
     vm.rates.flows = std::max(vm.totals.flows - previous_count, 0.0) / seconds;
-    vm.mean_flow_rate +=
-        (vm.rates.flows - vm.mean_flow_rate) * seconds / (seconds + kAveragingSeconds);
   }
   return vm;
 }

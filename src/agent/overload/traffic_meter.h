@@ -36,8 +36,8 @@ class TrafficMeter {
     VmLoad totals;
     /// In the last interval, and 0 in the VM's first.
     VmLoad rates;
-    /// An exponential average of `rates.flows`.
-    double mean_flow_rate = 0;
+    /// AdmissionControl's leaky bucket of the flows beyond a light VM's rate.
+    double excess_flow_count = 0;
     MonotonicTime last_packet_time = MonotonicTime::min();
     MonotonicTime read_time;
     /// 0 in the VM's first interval.
@@ -52,6 +52,10 @@ class TrafficMeter {
   /// Forgets the VMs that were not read at `current_time`.
   void finish_interval(MonotonicTime current_time);
   const boost::unordered_flat_map<VmId, Vm>& get_vms() const { return vms_; }
+  Vm* find_vm(VmId vm_id) {
+    const auto entry = vms_.find(vm_id);
+    return entry != vms_.end() ? &entry->second : nullptr;
+  }
 
  private:
   boost::unordered_flat_map<VmId, Vm> vms_;

@@ -12,13 +12,20 @@ void FlowRateLimits::record_sample(std::size_t queue_id, const QueueSample& samp
   for (const auto& [host_id, report] : reports_) {
     load.highest_flow_rate = std::max<double>(load.highest_flow_rate, report.rates.highest_rate);
     load.total_flow_rate += report.rates.total_rate;
+    load.light_flow_rate += report.rates.light_rate;
   }
-  load.total_flow_rate = std::min(load.total_flow_rate, sample.outbound_packet_rate);
+  if (load.total_flow_rate > sample.outbound_packet_rate) {
+    load.light_flow_rate *= sample.outbound_packet_rate / load.total_flow_rate;
+    load.total_flow_rate = sample.outbound_packet_rate;
+  }
   controllers_[queue_id].record_sample(sample.pressure, load, current_time);
   double lowest_limit = UINT32_MAX;
+  double lowest_light_limit = congestion::FlowRateController::kLightFlowRate;
   for (const auto& [id, controller] : controllers_) {
+    lowest_light_limit = std::min(lowest_light_limit, controller.get_light_limit());
     lowest_limit = std::min(lowest_limit, controller.get_limit().value_or(lowest_limit));
   }
+  light_limit_ = lowest_limit < UINT32_MAX ? static_cast<std::uint32_t>(lowest_light_limit) : 0;
   limit_ = lowest_limit < UINT32_MAX ? static_cast<std::uint32_t>(lowest_limit) : 0;
   if (limit_ != 0 || sample.pressure.is_lasting) {
     record_backlog(current_time);
@@ -29,7 +36,10 @@ tunnel::FlowRateLimit FlowRateLimits::answer_report(const tunnel::FlowRateReport
                                                     MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
   reports_[report.host_id] = {report, current_time + kReportLifetime};
-  return {.host_id = report.host_id, .limit = limit_, .is_congested = is_congested(current_time)};
+  return {.host_id = report.host_id,
+          .limit = limit_,
+          .is_congested = is_congested(current_time),
+          .light_limit = light_limit_};
 }
 
 }  // namespace blocknat::border

@@ -52,6 +52,7 @@ class FlowRateLimits {
   std::mutex mutex_;
   boost::unordered_flat_map<HostId, Report> reports_;
   std::map<std::size_t, congestion::FlowRateController> controllers_;
+  std::uint32_t light_limit_ = 0;
   std::atomic<MonotonicTime> congestion_end_time_ = MonotonicTime::min();
   std::atomic<std::uint32_t> limit_ = 0;
 };
