@@ -6,6 +6,7 @@
 
 #include "agent_runtime/host_file.h"
 #include "io/file.h"
+#include "protocol/usage.pb.h"
 #include "tests/agent/agent_harness.h"
 
 namespace blocknat::agent {
@@ -85,7 +86,16 @@ TEST_P(ReleasedStateTest, DeclarationListsTheVmOfItsHostOnly) {
   EXPECT_FALSE(load_declaration("host-1"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest, testing::Values("3ece287", "0.2.0"));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest, testing::Values("3ece287", "0.2.0", "0.3.0"));
+
+TEST(ReleasedUsageTest, FileHasTheHostsPeriod) {
+  EventLoop loop;
+  proto::UsageLedgerState state;
+  ASSERT_TRUE(HostFile(loop, "tests/formats/0.3.0", "usage", "host-0").load_message(state));
+  ASSERT_FALSE(state.periods().empty());
+  EXPECT_EQ(state.periods(0).host(), "host-0");
+  EXPECT_EQ(state.periods(0).gateways_size(), 1);
+}
 
 }  // namespace
 }  // namespace blocknat::agent

@@ -6,9 +6,13 @@ import contextlib
 import json
 import pathlib
 import shutil
+import socket
+import struct
 import subprocess
 import sys
 import tempfile
+
+from scapy.layers.inet import IP, TCP
 
 FORMATS_DIRECTORY = pathlib.Path(__file__).resolve().parent
 sys.path += [str(FORMATS_DIRECTORY.parent / name) for name in ("support", "cluster/support")]
@@ -16,6 +20,30 @@ sys.path += [str(FORMATS_DIRECTORY.parent / name) for name in ("support", "clust
 from dev_cluster import wait_until  # noqa: E402
 from installed_cluster import InstalledCluster  # noqa: E402
 from repository import BINARY_DIRECTORY  # noqa: E402
+
+MAIL_RULE = {"protocol": "tcp", "ports": 25}
+MANIFEST = {
+    "settings": {"denied_destinations": [MAIL_RULE]},
+    "address_pools": [{"name": "public", "prefixes": ["203.0.113.128/25"]}],
+    "tenants": [{"name": "other", "max_vms": 200}],
+    "vm_limits": [{"name": "crawler", "max_connection_rate": 50}],
+    "gateways": [{"name": "blog", "tenant": "other", "address_pool": "public", "address_count": 2,
+                  "max_bandwidth_per_vm": "100Mbit", "exempt_destinations": [MAIL_RULE],
+                  "tenant_rules": {"denied_destinations": [{"address": "192.0.2.0/24"}]}}],
+}
+
+
+def create_usage(cluster):
+    """Sends SYNs as vm-0, in the format of src/protocol/link.h, until the controllers have counted one."""
+    packet = bytes(IP(src="10.0.0.5", dst="198.51.100.1") / TCP(dport=443, flags="S"))
+
+    def is_counted():
+        vm.sendto(struct.pack("!BBHI", 1, 1, len(packet), 1) + packet, (cluster.host.address, 7420))
+        return cluster.admin.get_committed_flow_count()
+
+    with socket.socket(type=socket.SOCK_DGRAM) as vm:
+        vm.bind((f"{cluster.prefix}.4.1", 7420))
+        wait_until(is_counted, timeout=60)
 
 
 def build_history(cluster):
@@ -25,7 +53,9 @@ def build_history(cluster):
     admin.run_cli("backup", "save", "first.backup")
     admin.run_cli("backup", "restore", "first.backup", "--yes")
     wait_until(lambda: cluster.get_status().get("ready") and cluster.get_lease_ids() - revoked_lease_ids, timeout=60)
-    cluster.apply({"gateways": [{"name": "blog", "tenant": "other", "addresses": ["203.0.113.2"]}]})
+    cluster.apply(MANIFEST)
+    admin.run_cli("patch", "host", "host-0", "--patch", '{"zone": "a"}')
+    create_usage(cluster)
     admin.run_cli("certificate", "revoke", "viewer", "alice")
     cluster.wait_until_healthy()
 
@@ -36,12 +66,16 @@ def save_cluster(cluster, output_directory):
         "lease_ids": sorted(cluster.get_lease_ids()),
         "backup": admin.get_json("backup", "save", output_directory / "region.backup"),
         "change_count": len(admin.get_json("changes")["changes"]),
+        "resources": cluster.list_resources(),
     }
     (output_directory / "expected.json").write_text(json.dumps(expected, indent=2) + "\n")
     for machine in cluster.machines:
         machine.kill_daemon()
     shutil.copy(cluster.border.state_directory / "border/border.state", output_directory)
-    shutil.copy(cluster.host.state_directory / "agent/declaration", output_directory)
+    for name in ("declaration", "usage"):
+        shutil.copy(cluster.host.state_directory / "agent" / name, output_directory)
+    shutil.copytree(admin.state_directory / "controller/usage", output_directory / "usage-records",
+                    ignore=shutil.ignore_patterns("*-shm"))
     shutil.copy(admin.config_directory / "controller/credentials/identities.json", output_directory)
     subprocess.run(["tar", "--create", "--gzip", "--exclude=*.tmp",
                     "--file", output_directory / "controller.tar.gz", "controller"],

@@ -53,7 +53,7 @@ def test_cluster_starts_on_the_disks_of_a_release(cluster, release_directory):
                        cwd=machine.state_directory, check=True)
         shutil.copy(release_directory / "identities.json", machine.config_directory / "controller/credentials")
         machine.start_daemon("controller")
-    wait_until(lambda: cluster.get_status().get("leader"), timeout=40)
+    wait_until(lambda: cluster.get_status().get("leader") and cluster.query_json("get", "leases"), timeout=40)
 
     admin = cluster.admin
     assert "revision={epoch}.{sequence} ".format(**expected["backup"]["revision"]) in border_log
@@ -64,6 +64,9 @@ def test_cluster_starts_on_the_disks_of_a_release(cluster, release_directory):
     assert [gateway["name"] for gateway in admin.get_json("get", "gateways")["gateways"]] == ["blog", "shop"]
     assert len(admin.get_json("changes")["changes"]) == expected["change_count"]
     assert "alice" in admin.run_cli("certificate", "list-revoked")
+    if "resources" in expected:  # Recorded since 0.3.0.
+        for resource, recorded in zip(cluster.list_resources(), expected["resources"], strict=True):
+            assert resource.items() >= recorded.items()
 
 
 @for_each_release

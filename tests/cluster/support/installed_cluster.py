@@ -9,6 +9,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import urllib.request
 
 from dev_cluster import wait_until
 
@@ -67,6 +68,13 @@ class Machine:
         assert self.daemon.poll() is None, f"the controller exited with status {self.daemon.returncode}"
         with socket.socket() as probe:
             return probe.connect_ex((self.address, 7401)) == 0
+
+    def get_committed_flow_count(self):
+        """Returns the number of connections in this controller's usage records on disk."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.address}:9470/metrics", timeout=10) as response:
+            samples = re.findall(r"^blocknat_gateway_created_flows_total.* (\d+)$", response.read().decode(), re.M)
+        return sum(map(int, samples))
 
     def kill_daemon(self):
         if self.daemon:
@@ -152,11 +160,14 @@ class InstalledCluster:
     def apply(self, manifest):
         self.admin.run_cli("apply", "-f", "-", input=json.dumps(manifest))
 
-    def get_status(self):
-        """`blocknat status` prints its document even when it exits with an error."""
-        result = subprocess.run([self.program_directory / "blocknat", "status", "-o", "json", "--context",
+    def query_json(self, *arguments):
+        """Returns the command's document, whatever its exit status, or {} if it prints none."""
+        result = subprocess.run([self.program_directory / "blocknat", *arguments, "-o", "json", "--context",
                                  self.admin.config_directory / "context.yaml"], capture_output=True, timeout=60)
         return json.loads(result.stdout or "{}")
+
+    def get_status(self):
+        return self.query_json("status")
 
     def wait_until_healthy(self):
         def is_healthy():
@@ -169,3 +180,10 @@ class InstalledCluster:
 
     def get_lease_ids(self):
         return {lease["id"] for lease in self.admin.get_json("get", "leases")["leases"] if lease["state"] == "leased"}
+
+    def list_resources(self):
+        """Returns every declared resource, without its status."""
+        kinds = ("gateways", "vms", "hosts", "borders", "tenants", "vm_limits", "address_pools")
+        resources = [resource for kind in kinds for resource in self.admin.get_json("get", kind)[kind]]
+        return [{key: value for key, value in resource.items() if key != "status"}
+                for resource in [*resources, self.admin.get_json("get", "settings")]]
