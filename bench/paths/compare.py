@@ -112,13 +112,17 @@ def print_table(table: Table, systems: list[str]) -> None:
             print(f"| Ratio to {REFERENCE_SYSTEM}, {name.split(', ')[1]} |", " | ".join(ratios), "|")
 
 
+def add_common_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--scenario", type=Path, default=SCENARIO_DIRECTORY / "speed/busy-host.yaml")
+    parser.add_argument("--rounds", type=int, default=3)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    add_common_arguments(parser)
     parser.add_argument("--reference-directory", type=Path, required=True, help="the programs of release 0.1.0")
-    parser.add_argument("--scenario", type=Path, default=SCENARIO_DIRECTORY / "speed/busy-host.yaml")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS[1:],
                         help="default: all but direct+XDP")
-    parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--short", action="store_true", help="finish in under 5 minutes instead of 14")
     options = parser.parse_args()
     print_table(measure_systems(options), options.systems)
