@@ -1361,6 +1361,7 @@ components:
         udp_timeout: {$ref: '#/components/schemas/Duration', default: 120s}
         icmp_timeout: {$ref: '#/components/schemas/Duration', default: 60s}
         flow_log: {type: boolean, default: false}
+        mapping: {type: string, enum: [endpoint_dependent, endpoint_independent], default: endpoint_dependent}
         denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
         exempt_destinations: {$ref: '#/components/schemas/DestinationRules'}
         tenant_rules:

@@ -22,6 +22,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [The translator's speed](decisions/translator-speed.md): prefetch stages, a short path through the same rules, and dense tables on huge pages.
 - [Bounded work per call](decisions/translator-stalls.md): growth and expiry are incremental, for set-up p99.
 - [Choosing a port](decisions/port-choice.md): one address per server, no shared port, and idle datagram flows as in Linux.
+- [Endpoint-independent mapping](decisions/port-mapping.md): a socket's mapping is one more record of the flow table.
 - [TCP under loss](decisions/tcp-under-loss.md): model endpoints check that no flow ends earlier than documented.
 
 ### Holds

@@ -75,6 +75,7 @@ int main(int argument_count, char** arguments) try {
                "Let long holds expire after 1 s");
   app.add_flag("--migrations", options.run.has_migrations,
                "Migrate VMs during the faults and after them");
+  app.add_flag("--mappings", options.run.has_mappings, "Use endpoint-independent mapping");
   CLI11_PARSE(app, argument_count, arguments);
   std::signal(SIGABRT, print_aborted_seed);
   return run_seeds(options) == 0 ? 0 : 1;

@@ -30,6 +30,7 @@ void Region::declare_resources() {
     gateway.set_udp_timeout_ms(to_milliseconds(kDatagramTimeout));
     gateway.set_icmp_timeout_ms(to_milliseconds(kDatagramTimeout));
     gateway.set_tcp_transitory_timeout_ms(2000);
+    gateway.set_endpoint_independent_mapping(world_.has_mappings);
     draw_floor(gateway);
     for (std::uint32_t vm_index = 0; vm_index < kVmsPerGateway; ++vm_index) {
       proto::Vm& vm = *manifest_.add_vms();

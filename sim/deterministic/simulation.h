@@ -14,6 +14,8 @@ struct RunOptions {
   bool has_migrations = false;
   /// Long holds otherwise mask defects of holds and probations.
   bool has_min_stream_reuse_delay = false;
+  /// The gateways have `mapping: endpoint_independent`.
+  bool has_mappings = false;
 };
 
 struct RunResult {

@@ -29,6 +29,7 @@ struct World {
   World(std::uint64_t seed, const RunOptions& options)
       : prints_trace(options.prints_trace),
         has_migrations(options.has_migrations),
+        has_mappings(options.has_mappings),
         random(seed),
         stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s),
         has_zones(seed % 8 == 7) {}
@@ -63,6 +64,7 @@ struct World {
 
   bool prints_trace;
   bool has_migrations;
+  bool has_mappings;
   RunResult result;
   Random random;
   Duration stream_reuse_delay;

@@ -85,6 +85,9 @@ void collect_traffic_metrics(const MonitoredComponents& components, MetricsWrite
                       sum_translators(core, &TranslatorCounters::created_flows));
   metrics.add_counter("blocknat_agent_grant_waits_total", "First packets that waited for a grant.",
                       sum_translators(core, &TranslatorCounters::queued_packets));
+  metrics.add_counter("blocknat_agent_unmapped_flows_total",
+                      "UDP flows that could not use their socket's endpoint-independent mapping.",
+                      sum_translators(core, &TranslatorCounters::unmapped_flows));
   metrics.add_counter("blocknat_agent_idle_expired_flows_total",
                       "Established TCP connections reset by the idle timeout.",
                       sum_translators(core, &TranslatorCounters::idle_expired_flows));

@@ -92,7 +92,7 @@ Keys add_option_keys(Keys keys) {
   for (const GatewayOption& option : kGatewayOptions) {
     keys.push_back(option.key);
   }
-  keys.emplace_back("flow_log");
+  keys.insert(keys.end(), {"flow_log", "mapping"});
   return keys;
 }
 
@@ -137,6 +137,10 @@ void override_gateway_options(const ConfigNode& node, proto::Gateway& gateway) {
   }
   if (const ConfigNode* flow_log = node.find("flow_log")) {
     gateway.set_flow_log(flow_log->as_bool());
+  }
+  if (const ConfigNode* mapping = node.find("mapping")) {
+    gateway.set_endpoint_independent_mapping(
+        mapping->as_choice({"endpoint_dependent", "endpoint_independent"}) == 1);
   }
 }
 

@@ -101,6 +101,9 @@ json::object encode_resource(const proto::Gateway& gateway) {
     object.erase("stream_reuse_delay");
   }
   object["flow_log"] = gateway.flow_log();
+  if (gateway.endpoint_independent_mapping()) {  // Release 0.2.0 rejects the key.
+    object["mapping"] = "endpoint_independent";
+  }
   encode_destination_rules(gateway.denied_destinations(), "denied_destinations", object);
   encode_destination_rules(gateway.exempt_destinations(), "exempt_destinations", object);
   if (gateway.has_tenant_rules()) {

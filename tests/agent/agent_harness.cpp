@@ -122,9 +122,10 @@ void AgentHarness::advance_time(Duration duration) {
   current_time = end_time;
 }
 
-std::optional<TunneledPacket> AgentHarness::send_request(std::uint16_t source_port, VmId vm_id) {
+std::optional<TunneledPacket> AgentHarness::send_request(std::uint16_t source_port, VmId vm_id,
+                                                         Endpoint server) {
   std::array<std::uint8_t, 64> buffer{};
-  const std::array packets = {build_udp_packet(buffer, {kVmAddress, source_port}, kServer, {})};
+  const std::array packets = {build_udp_packet(buffer, {kVmAddress, source_port}, server, {})};
   const std::size_t previous_count = tunneled_packets.size();
   core->handle_device_packets(vm_id, packets, current_time);
   return tunneled_packets.size() == previous_count ? std::nullopt

@@ -59,7 +59,8 @@ class AgentHarness : public StubEnvironment, public DatagramSink {
   /// Runs timers, and answers probes and reports, for `duration`.
   void advance_time(Duration duration);
   /// Sends a UDP request from a VM. Returns nothing if it does not leave at once.
-  std::optional<TunneledPacket> send_request(std::uint16_t source_port, VmId vm_id = kVmId);
+  std::optional<TunneledPacket> send_request(std::uint16_t source_port, VmId vm_id = kVmId,
+                                             Endpoint server = kServer);
   /// Sends the server's reply from `source`, and returns whether a VM received it.
   bool send_reply(const TunneledPacket& request, Endpoint source = get_border_endpoint(1));
   /// Delivers the frames that `append_frames` adds, as a datagram from their destination.

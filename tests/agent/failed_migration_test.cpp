@@ -313,6 +313,23 @@ TEST_F(SharedBlockMigrationTest, FlowContinuesThroughTheSourceBesideItsNeighbor)
   EXPECT_FALSE(get_move_report().needs_shared_blocks());
 }
 
+TEST_F(SharedBlockMigrationTest, MappedSocketOpensNoFlowOnTheSlice) {
+  share_block();
+  const Endpoint endpoint = open_mapped_flow();
+  announce_move();
+  switch_guest();
+  declare_move();
+  destination.add_lease(2);
+  destination.committed.mutable_leases(0)->set_vm_ids(0, kMovedVmId.get_value());
+  destination.commit();
+  run_for(100ms);
+
+  EXPECT_NE(open_moved_flow(4000).port / 64, endpoint.port / 64);
+
+  EXPECT_EQ(destination.get_host().get_translator().get_counters().unmapped_flows, 1U);
+  EXPECT_EQ(open_moved_flow(3478), endpoint);
+}
+
 TEST_F(SharedBlockMigrationTest, DestinationCannotSendFromTheNeighborsPorts) {
   const TunneledPacket neighbor_request = share_block();
   open_flow();

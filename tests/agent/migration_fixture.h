@@ -59,6 +59,24 @@ class MigrationTest : public testing::Test {
     return source.send_request(5000).value_or(TunneledPacket());
   }
 
+  /// Enables endpoint-independent mapping, and opens a flow that is not DNS on the source.
+  Endpoint open_mapped_flow() {
+    for (MovingHarness* host : {&source, &destination}) {
+      proto::GatewayConfig& config = *host->committed.mutable_config()->mutable_gateways(0);
+      config.mutable_gateway()->set_endpoint_independent_mapping(true);
+      host->commit();
+    }
+    return source.send_request(5000, kVmId, {kServer.address, 3478}).value().public_endpoint;
+  }
+
+  /// Returns the public endpoint of the moved socket of open_mapped_flow toward another server
+  /// port.
+  Endpoint open_moved_flow(std::uint16_t server_port) {
+    return destination.send_request(5000, kMovedVmId, {kServer.address, server_port})
+        .value()
+        .public_endpoint;
+  }
+
   /// Gives the destination another VM, with the ports from 1152.
   void add_neighbor() {
     proto::HostConfig& config = *destination.committed.mutable_config();

@@ -33,6 +33,17 @@ TEST_F(MigrationTest, FlowContinuesThroughTheSourceAndThenOnTheTransferredLease)
   EXPECT_TRUE(send_reply_to_destination(request));
 }
 
+TEST_F(MigrationTest, SocketKeepsItsMappingInEveryStep) {
+  const Endpoint endpoint = open_mapped_flow();
+  announce_move();
+  switch_guest();
+  EXPECT_EQ(open_moved_flow(4000), endpoint);
+  declare_move();
+  EXPECT_EQ(open_moved_flow(4001), endpoint);
+  transfer_block();
+  EXPECT_EQ(open_moved_flow(4002), endpoint);
+}
+
 TEST_F(MigrationTest, FlowThatStartsDuringTheTransferUsesTheTransferredLease) {
   open_flow();
   announce_move();

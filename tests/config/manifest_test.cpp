@@ -32,6 +32,16 @@ TEST(ManifestTest, DecodesAndEncodesTheBandwidthLimit) {
   }
 }
 
+TEST(ManifestTest, EncodesTheMappingUnlessItIsTheDefault) {
+  const auto encode_gateway = [](const std::string& mapping) {
+    return encode_resource(
+        parse_valid_manifest("gateways: [{name: a, addresses: [], mapping: " + mapping + "}]")
+            .gateways(0));
+  };
+  EXPECT_EQ(encode_gateway("endpoint_independent").at("mapping"), "endpoint_independent");
+  EXPECT_FALSE(encode_gateway("endpoint_dependent").contains("mapping"));
+}
+
 TEST(ManifestTest, FillsInDefaults) {
   const auto request = parse_valid_manifest(kSampleRegion);
   EXPECT_EQ(request.borders(1).underlay_port(), 6081);
@@ -152,6 +162,7 @@ TEST(ManifestTest, ErrorsNameTheFileLineAndField) {
       {"udp_timeout: 50d", "udp_timeout: duration \"50d\" is too long"},
       {"tenant:", "tenant: expected a scalar value, found no value"},
       {"tenant: <script>", "tenant: \"<script>\" must be"},
+      {"mapping: full_cone", "mapping: expected one of endpoint_dependent, endpoint_independent"},
       {"flow_log: maybe", "flow_log: expected one of true, false"},
   };
   for (const auto& [line, expected] : cases) {

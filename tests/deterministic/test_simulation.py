@@ -13,6 +13,7 @@ BUILD_DIRECTORY = REPOSITORY_DIRECTORY / "build"
 PROGRAM = BUILD_DIRECTORY / "bin/deterministic-simulation"
 SEED_COUNT = 1000
 MIGRATION_SEED_COUNT = 200
+MAPPING_SEED_COUNT = 50
 JOB_COUNT = min(8, os.cpu_count())
 
 # The check at a grant would end each seed before any tuple is reused.
@@ -165,6 +166,13 @@ def test_seeds_keep_the_invariants_and_the_flows_through_migrations():
                   "migrations without a controller", "other guests during a migration", "resumed migrations",
                   "returns to a sealed source", "second moves", "streams of a failed move"]:
         assert f"{event}: " in result.stdout
+
+
+@pytest.mark.parametrize("options", [["--min-stream-reuse-delay"], ["--migrations"]], ids=["faults", "migrations"])
+def test_seeds_keep_the_invariants_with_endpoint_independent_mapping(options):
+    result = run_seeds(PROGRAM, "--count", MAPPING_SEED_COUNT, "--jobs", JOB_COUNT, "--mappings", *options)
+
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def test_seeds_replay_exactly():

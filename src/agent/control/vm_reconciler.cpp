@@ -53,6 +53,7 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config,
           .udp_timeout = gateway.udp_timeout_ms() * 1ms,
           .icmp_timeout = gateway.icmp_timeout_ms() * 1ms,
           .flow_log = gateway.flow_log(),
+          .has_endpoint_independent_mapping = gateway.endpoint_independent_mapping(),
           .denied_destinations = build_rule_table(settings.denied_destinations(), gateway)};
 }
 

@@ -93,6 +93,8 @@ struct Context {
   // Internal.
   /// `flow` is the connection that the same socket had until a reset.
   bool has_reset_predecessor;
+  /// The packet's key, while `key` is that of its mapping.
+  Key packet_key;
   Slot slot;
   TableSet tables;
   /// Those of `flow` before the packet. On the stack they would exceed the limit of Linux 6.1.

@@ -74,6 +74,9 @@ struct alignas(8) Control {
   }
 };
 
+/// Marks the record of a mapping: see mapping.h. No path looks up a packet of this protocol.
+inline constexpr auto kMappingProtocol = static_cast<IpProtocol>(255);
+
 /// A flow as one of its packets shows it. `local` is the private endpoint of an outbound packet and
 /// the public endpoint of an inbound one. An ICMP echo has its identifier in `local_port`.
 struct Key {
@@ -117,6 +120,7 @@ struct alignas(8) Flow {
   uint16_t sequence_shift;
   uint16_t timestamp_shift;
 
+  [[gnu::nodebug]] constexpr bool is_mapping() const { return protocol == kMappingProtocol; }
   /// Returns the key of the packets that travel in `direction`.
   [[gnu::nodebug]] constexpr Key get_key(Direction direction) const {
     return direction == Direction::Outbound
@@ -275,7 +279,9 @@ struct alignas(64) VmState {
   /// While false, kernel programs leave the VM's packets to the agent.
   bool is_attached;
   bool is_suspended;
-  bool has_flow_log;
+  bool has_flow_log : 1;
+  /// The gateway has `mapping: endpoint_independent`.
+  bool has_mappings : 1;
   Timeouts timeouts;
   /// How many port positions TCP and the other protocols may use. The range of each bucket, in
   /// order, has a block's worth of positions.

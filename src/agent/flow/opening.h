@@ -121,6 +121,31 @@ constexpr Key make_public_key(const Context& context, KeyHash destination_hash,
   return key;
 }
 
+/// Rates the public key of `context.flow`, which has the lease ID of `range` too. `context.slot`
+/// becomes the tuple's record or kNoSlot, and `context.flow` may become a copy of that record.
+BLOCKNAT_FLOW_INLINE inline int32_t rate_public_key(Context& context, const VmState& vm,
+                                                    const PortRange& range) {
+  context.slot = find_public_key(context, vm);
+  // The agent publishes a long hold before it removes the record, so this order misses neither.
+  if (has_long_hold(context, range)) {
+    return kUnusable;
+  }
+  if (context.slot == kNoSlot) {
+    return kUnused;
+  }
+  const Flow* const record = find_record(context, context.slot);
+  if (record == nullptr) {
+    return kUnusable;
+  }
+  Flow& flow = context.flow;
+  const Key key = flow.get_key(Direction::Inbound);
+  const uint64_t lease_id = flow.lease_id;
+  copy_flow(*record, flow);
+  return flow.get_key(Direction::Inbound) == key && flow.lease_id == lease_id
+             ? rate_tuple(flow, vm, context.get_time_ms())
+             : kUnusable;
+}
+
 /// Rates the tuple of the VM's port at `position` toward the packet's destination. Unless that is
 /// kUnusable or kSkipped, `context.flow` has the tuple, and `context.slot` its record or kNoSlot.
 BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
@@ -137,30 +162,17 @@ BLOCKNAT_FLOW_STEP int32_t probe_port(Context* context, uint32_t position,
   if (skips_used_port != 0 && is_port_used(*vm, key)) {
     return kSkipped;
   }
-  Flow& flow = context->flow;
-  set_public_key(flow, key);
-  flow.lease_id = range.lease_id;
-  context->slot = find_public_key(*context, *vm);
-  // The agent publishes a long hold before it removes the record, so this order misses neither.
-  if (has_long_hold(*context, *entry)) {
-    return kUnusable;
-  }
-  if (context->slot == kNoSlot) {
-    return kUnused;
-  }
-  const Flow* const record = find_record(*context, context->slot);
-  if (record == nullptr) {
-    return kUnusable;
-  }
-  copy_flow(*record, flow);
-  return flow.get_key(Direction::Inbound) == key && flow.lease_id == range.lease_id
-             ? rate_tuple(flow, *vm, context->get_time_ms())
-             : kUnusable;
+  set_public_key(context->flow, key);
+  context->flow.lease_id = range.lease_id;
+  return rate_public_key(*context, *vm, *entry);
 }
 
 /// Returns true if the tuple that was claimed at `position` is still the VM's to use. The agent
 /// searches for a range's flows after it has closed the range, so one of them sees the other (S6).
 inline bool is_claim_valid(const Context& context, const VmState& vm, uint32_t position) {
+  if (position == kUnknownPosition) {
+    return true;
+  }
   const PortRange* const range = find_range(context, vm, position);
   return range != nullptr && load_shared(range->lease_id) == context.flow.lease_id &&
          position < get_port_count(vm, context.key.protocol) &&
@@ -225,6 +237,11 @@ BLOCKNAT_FLOW_STEP int start_flow(Context* context, uint32_t has_predecessor) {
                   .flags = context->key.is_dns(),
                   .state = FlowState::Opening,
                   .guest_epoch = vm->guest_epoch};
+  if (context->key.protocol == kMappingProtocol) {
+    control.state = FlowState::Answered;
+    return static_cast<int>(publish_record(*context, *record, control) ? OpenResult::Opened
+                                                                       : OpenResult::NeedsSpace);
+  }
   flow.sequence_shift = flow.timestamp_shift = 0;
   mark_port_used(*context, *vm, flow.get_key(Direction::Inbound));
   if (flow.protocol == IpProtocol::Tcp) {
@@ -280,7 +297,7 @@ BLOCKNAT_FLOW_STEP int reuse_record(Context* context, uint32_t position) {
   }
   record_transition(*context, *vm, old_state,
                     is_live(old_state) ? FlowEvent::IdleTimeout : FlowEvent::Closed);
-  const bool is_valid = position == kUnknownPosition || is_claim_valid(*context, *vm, position);
+  const bool is_valid = is_claim_valid(*context, *vm, position);
   const int result =
       is_valid ? open_claimed_record(context, is_recent) : static_cast<int>(OpenResult::NeedsPort);
   if (result != static_cast<int>(OpenResult::Opened)) {

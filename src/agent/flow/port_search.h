@@ -4,7 +4,7 @@
 // reasons for the order of the search.
 // Freestanding: this header also compiles for the BPF target.
 
-#include "agent/flow/opening.h"
+#include "agent/flow/mapping.h"
 
 namespace blocknat::flow {
 
@@ -161,7 +161,9 @@ BLOCKNAT_FLOW_STEP int try_port(Context* context, PortSearch* search, uint32_t i
     return 0;
   }
   const uint32_t position = get_position(*search, index);
-  const int32_t rating = probe_port(context, position, search->skips_used_ports ? 1 : 0);
+  const int32_t rating = context->key.protocol == kMappingProtocol
+                             ? probe_mapping_port(context, position)
+                             : probe_port(context, position, search->skips_used_ports ? 1 : 0);
   search->remaining_probe_count -= rating != kSkipped ? 1 : 0;
   if (rating >= search->sufficient_rating) {
     const OpenResult result = take_port(*context, position);
@@ -196,6 +198,39 @@ inline bool run_search_stage(Context& context, PortSearch& search, bool is_last_
          try_port(&context, &search, search.best_index) != 0;
 }
 
+/// Adds the record with `context.key` on a port from a sample of the VM's.
+[[gnu::always_inline]] inline OpenResult search_ports(Context& context, SearchStage first_stage) {
+  PortSearch search{.result = OpenResult::NeedsPort};
+#pragma nounroll
+  for (auto stage = static_cast<uint32_t>(first_stage);
+       stage <= static_cast<uint32_t>(SearchStage::AllPorts) &&
+       start_search_stage(&context, &search, stage) != 0;
+       ++stage) {
+    const bool is_last_stage = !search.skips_used_ports && search.window_size == search.port_count;
+    if (run_search_stage(context, search, is_last_stage) || is_last_stage) {
+      break;
+    }
+  }
+  return search.result;
+}
+
+/// Opens the flow on the port of its socket's mapping, which it creates if there is none. If that
+/// port's range is closed or its tuple is unusable, only the agent can decide.
+[[gnu::always_inline]] inline OpenResult open_mapped_flow(Context& context) {
+  select_mapping_key(context);
+  auto result = static_cast<OpenResult>(refresh_mapping(&context));
+  if (result == OpenResult::NeedsPort) {
+    result = search_ports(context, SearchStage::PreferredPorts);
+  }
+  restore_packet_key(context);
+  if (result != OpenResult::Opened) {
+    return result;
+  }
+  const uint32_t position = get_position_hint(context.flow);
+  const int32_t rating = probe_mapped_port(&context, position);
+  return rating > kUnusable ? take_mapped_port(context, position, rating) : OpenResult::NeedsPort;
+}
+
 /// Opens a flow for an outbound packet that track_packet gave NoFlow, and that can_open_flow.
 inline OpenResult open_flow(Context& context, const VmState& vm,
                             bool is_below_destination_limit = false) {
@@ -210,18 +245,8 @@ inline OpenResult open_flow(Context& context, const VmState& vm,
       static_cast<OpenResult>(reuse_record(&context, kUnknownPosition)) == OpenResult::Opened) {
     return OpenResult::Opened;
   }
-  PortSearch search{.result = OpenResult::NeedsPort};
-#pragma nounroll
-  for (auto stage = static_cast<uint32_t>(get_first_stage(context, vm));
-       stage <= static_cast<uint32_t>(SearchStage::AllPorts) &&
-       start_search_stage(&context, &search, stage) != 0;
-       ++stage) {
-    const bool is_last_stage = !search.skips_used_ports && search.window_size == search.port_count;
-    if (run_search_stage(context, search, is_last_stage) || is_last_stage) {
-      break;
-    }
-  }
-  return search.result;
+  return needs_mapping(vm, context.key) ? open_mapped_flow(context)
+                                        : search_ports(context, get_first_stage(context, vm));
 }
 
 // NOLINTEND(misc-definitions-in-headers)

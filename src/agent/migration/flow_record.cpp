@@ -53,9 +53,9 @@ FlowRecord encode_record(std::uint32_t slot, flow::Flow flow, TableClock clock) 
 }
 
 std::optional<flow::Flow> decode_record(const FlowRecord& record, TableClock clock) {
-  const bool has_valid_protocol = record.protocol == IpProtocol::Tcp ||
-                                  record.protocol == IpProtocol::Udp ||
-                                  record.protocol == IpProtocol::Icmp;
+  const bool has_valid_protocol =
+      record.protocol == IpProtocol::Tcp || record.protocol == IpProtocol::Udp ||
+      record.protocol == IpProtocol::Icmp || record.protocol == flow::kMappingProtocol;
   if (record.state == flow::FlowState::Free || record.state > flow::FlowState::Foreign ||
       !has_valid_protocol || record.vm_window_scale > kMaxWindowScale ||
       record.remote_window_scale > kMaxWindowScale) {

@@ -51,6 +51,8 @@ struct GatewayConfig {
   Duration icmp_timeout = 60s;
   /// Enables TranslatorSink::record_flow_event.
   bool flow_log = false;
+  /// See flow/mapping.h.
+  bool has_endpoint_independent_mapping = false;
   /// At most flow::kMaxDeniedDestinations count.
   std::vector<flow::DeniedDestination> denied_destinations;
 

@@ -72,6 +72,8 @@ struct TranslatorCounters {
   std::uint64_t held_tuple_count = 0;
   /// First packets that had to wait for a grant.
   std::uint64_t queued_packets = 0;
+  /// UDP flows that got another port than their socket's mapping, whose tuple was unusable.
+  std::uint64_t unmapped_flows = 0;
   /// Established TCP connections that were reset by the idle timeout.
   std::uint64_t idle_expired_flows = 0;
   ReasonCounters<RefusalReason> refusals;

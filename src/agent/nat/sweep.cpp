@@ -5,7 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "agent/flow/destination_rules.h"
-#include "agent/flow/opening.h"
+#include "agent/flow/mapping.h"
 #include "agent/nat/error_replies.h"
 
 namespace blocknat::nat {
@@ -93,6 +93,7 @@ void Sweep::start_sweep() {
   group_count_ = std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount);
   groups_.assign(group_count_, {});
   recount_.start_sweep();
+  mappings_.reset_records();
   live_count_errors_.clear();
   if (tables_.get_state().max_destination_count != 0) {
     for (const flow::Bucket& bucket : tables_.get_current_buckets()) {
@@ -121,7 +122,8 @@ void Sweep::start_sweep() {
 }
 
 [[gnu::always_inline]] inline void Sweep::count_record(const flow::Flow& flow, OwnedRange* range,
-                                                       const flow::VmState& state) {
+                                                       const flow::VmState& state,
+                                                       bool is_mapping) {
   const bool is_datagram = flow.protocol != IpProtocol::Tcp;
   if (range != nullptr) {
     ++range->sweep_totals.record_count;
@@ -131,7 +133,10 @@ void Sweep::start_sweep() {
   recount_.count_record(flow);
   const flow::Key key = flow.get_key(flow::Direction::Inbound);
   GroupCounts& group = groups_[get_group_index(key, state.hash_seed, group_count_)];
-  const bool is_busy = flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
+  const bool is_busy = is_mapping || flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
+  if (flow::needs_mapping(state, key) && flow::is_live(flow.control.state)) {
+    mappings_.add_flow(flow);
+  }
   group.tuple_count += !key.is_dns();
   group.busy_count += is_busy;
   group.foreign_count += flow.control.state == FlowState::Foreign;
@@ -156,7 +161,8 @@ template <bool IsTcp>
   const std::int32_t lifetime_ms = get_lifetime_ms(state, flow.protocol, control.state);
   if (age_ms > lifetime_ms ||
       (IsTcp ? flow::was_reset(control.flags) && !range.is_open
-             : range.sweep_totals.loss_ms > 0 || may_have_stream(record, control, start_ms_))) {
+             : (state.has_mappings && (flow.is_mapping() || evicts_mapped_flows_)) ||
+                   range.sweep_totals.loss_ms > 0 || may_have_stream(record, control, start_ms_))) {
     return false;
   }
   count_record(flow, &range, state);
@@ -170,6 +176,7 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
   const std::uint32_t first_count = context.tables.get_bucket_count(0);
   const std::uint32_t end = std::min(next_bucket_ + bucket_count, tables_.get_total_bucket_count());
   const flow::VmState& state = tables_.get_state();
+  evicts_mapped_flows_ = settings.evicts_mapped_flows;
   SteadyRangeCache steady_ranges(ports_.get_ranges());
   // These records may change. They wait for the cache lines that their erasure needs.
   boost::container::static_vector<flow::Slot, kMaxDeferredCount> deferred_slots;
@@ -203,7 +210,8 @@ std::optional<SweepResult> Sweep::sweep_buckets(std::uint32_t bucket_count,
     }
   }
   sweep_deferred_records();
-  if (next_bucket_ < tables_.get_total_bucket_count()) {
+  if (next_bucket_ < tables_.get_total_bucket_count() ||
+      !mappings_.remove_unused_mappings(bucket_count * flow::kFlowsPerBucket, start_ms_)) {
     return std::nullopt;
   }
   finish_sweep();
@@ -233,6 +241,10 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
   if (control.state == FlowState::Claimed && !is_abandoned(control, start_ms_)) {
     count_record(flow, range, state);
     return true;
+  }
+  // An abandoned claim is held like that of a flow, because its writer may only be paused.
+  if (flow.is_mapping() && flow::is_forwarding(control.state)) {
+    return sweep_mapping(context, range);
   }
   if (range != nullptr) {
     const bool is_datagram_hold = flow.protocol != IpProtocol::Tcp && !flow::is_open(control.state);
@@ -273,6 +285,17 @@ bool Sweep::sweep_record(flow::Context& context, const Settings& settings) {
   }
   count_record(flow, range, state);
   record_expiry(flow.protocol, control);
+  return true;
+}
+
+bool Sweep::sweep_mapping(flow::Context& context, OwnedRange* range) {
+  if (!mappings_.is_mapping_valid(context.flow, range)) {
+    return FlowTables::erase_flow(context, context.slot);
+  }
+  // It counts even if it proves unused, so a flow that it got behind the sweep keeps the range
+  // (S6).
+  count_record(context.flow, range, tables_.get_state(), /*is_mapping=*/true);
+  mappings_.add_mapping(context.slot);
   return true;
 }
 
@@ -351,7 +374,14 @@ std::optional<FlowEvent> Sweep::find_end_event(const flow::Flow& flow, flow::Con
           state.timeouts.get_idle_timeout_ms(flow.protocol, control.state)) {
     return FlowEvent::IdleTimeout;
   }
-  return std::nullopt;
+  return is_evicted(flow) ? std::optional(FlowEvent::IdleTimeout) : std::nullopt;
+}
+
+bool Sweep::is_evicted(const flow::Flow& flow) const {
+  const flow::VmState& state = tables_.get_state();
+  return evicts_mapped_flows_ && flow::is_live(flow.control.state) &&
+         flow::needs_mapping(state, flow.get_key(flow::Direction::Inbound)) &&
+         flow::rate_tuple(flow, state, start_ms_) != flow::kUnusable;
 }
 
 bool Sweep::end_flow(flow::Context& context, flow::Control control, FlowEvent event,
@@ -454,6 +484,8 @@ void Sweep::finish_sweep() {
   }
   live_count_errors_ = std::vector<std::int32_t>();
   recount_.finish_sweep();
+  result_.mapping_count = mappings_.get_kept_count();
+  mappings_.reset_records();
   is_running_ = false;
   find_busiest_destination();
   groups_ = std::vector<GroupCounts>();

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/nat/mapping_sweep.h"
 #include "agent/nat/port_pool.h"
 #include "agent/nat/recount.h"
 
@@ -20,6 +21,7 @@ struct SweepResult {
   std::uint32_t foreign_count = 0;
   /// Records whose hold has ended, and that remain because their peer may be in TIME_WAIT.
   std::uint32_t retained_count = 0;
+  std::uint32_t mapping_count = 0;
   /// A record changed during every attempt to sweep it.
   bool has_skipped_record = false;
   MonotonicTime start_time;
@@ -38,6 +40,8 @@ class Sweep {
     std::optional<std::uint8_t> guest_epoch;
     /// Release spare blocks although a peer may still be in TIME_WAIT.
     bool is_prompt = false;
+    /// End the mapped flows that flow::rate_tuple would evict, which frees their sockets' ports.
+    bool evicts_mapped_flows = false;
   };
 
   Sweep(HostServices& host, const FlowTables& tables, PortPool& ports)
@@ -67,10 +71,12 @@ class Sweep {
   void sweep_slot(flow::Context& context, flow::Slot slot, const Settings& settings);
   /// Each returns false if the record has changed meanwhile.
   bool sweep_record(flow::Context& context, const Settings& settings);
+  bool sweep_mapping(flow::Context& context, OwnedRange* range);
   bool end_flow(flow::Context& context, flow::Control control, FlowEvent event,
                 const Settings& settings);
   std::optional<FlowEvent> find_end_event(const flow::Flow& flow, flow::Control control,
                                           const OwnedRange* range) const;
+  bool is_evicted(const flow::Flow& flow) const;
   /// Starts or restarts the long hold of a UDP or ICMP record that needs one. Returns the record's
   /// flags, with kHasStream until that hold is saved.
   std::uint8_t update_long_hold(flow::Flow& flow, bool is_ending);
@@ -79,7 +85,8 @@ class Sweep {
   /// Moves a Held or Foreign record from a revoked lease to the VM's reissued lease of its port, if
   /// there is one, so that its peer's packets restart the hold. Returns the record's range.
   OwnedRange* transfer_hold(flow::Context& context, OwnedRange* range);
-  void count_record(const flow::Flow& flow, OwnedRange* range, const flow::VmState& state);
+  void count_record(const flow::Flow& flow, OwnedRange* range, const flow::VmState& state,
+                    bool is_mapping = false);
   void record_expiry(IpProtocol protocol, flow::Control control);
   void count_live_flow(const flow::Flow& record);
   void find_busiest_destination();
@@ -89,7 +96,10 @@ class Sweep {
   const FlowTables& tables_;
   PortPool& ports_;
   Recount recount_{tables_};
+  MappingSweep mappings_{tables_};
   bool is_running_ = false;
+  /// Settings::evicts_mapped_flows of the current slice.
+  bool evicts_mapped_flows_ = false;
   /// Counts the buckets of table 0, then those of table 1.
   std::uint32_t next_bucket_ = 0;
   std::uint64_t start_ns_ = 0;

@@ -231,6 +231,7 @@ void Vm::set_gateway(const GatewayConfig& shared_config) {
   state.max_destination_count =
       static_cast<std::int32_t>(std::min<std::uint32_t>(gateway.max_ports_per_vm, INT32_MAX));
   state.has_flow_log = gateway.flow_log;
+  state.has_mappings = gateway.has_endpoint_independent_mapping;
   update_limits([&](const flow::VmState& /*state*/, flow::VmLimits& limits) {
     flow::set_max_bandwidth(limits, gateway.max_kbit_per_second_per_vm);
   });
@@ -326,7 +327,8 @@ Sweep::Settings Vm::get_sweep_settings() const {
           .guest_epoch = has_guest_ && mode_ != VmMode::Sealed
                              ? std::optional(get_state().guest_epoch)
                              : std::nullopt,
-          .is_prompt = pool_status_.is_under_pressure || pool_status_.block_limit != kNoBlockLimit};
+          .is_prompt = pool_status_.is_under_pressure || pool_status_.block_limit != kNoBlockLimit,
+          .evicts_mapped_flows = lacks_port_for_mapping_};
 }
 
 }  // namespace blocknat::nat

@@ -77,7 +77,7 @@ class alignas(64) Vm final : public flow::FlowListener {
   /// Writes the filter of each open range, if the host's long holds have changed.
   void publish_hold_filters();
 
-  // Packets (vm_outbound.cpp, vm_pending.cpp and vm_inbound.cpp).
+  // Packets (vm_outbound.cpp, vm_mappings.cpp, vm_pending.cpp and vm_inbound.cpp).
   /// Returns true if the packet opened a flow.
   bool translate_outbound(Packet& packet, const ParsedPacket& parsed,
                           const PortHint* hint = nullptr);
@@ -189,6 +189,8 @@ class alignas(64) Vm final : public flow::FlowListener {
   bool handle_special_packet(Packet& packet, const ParsedPacket& parsed, flow::PacketCheck check);
   flow::OpenResult open_flow(flow::Context& context, const Packet& packet,
                              const ParsedPacket& parsed);
+  flow::OpenResult search_all_ports(flow::Context& context, const ParsedPacket& parsed);
+  flow::OpenResult open_mapped_flow(flow::Context& context, const ParsedPacket& parsed);
   flow::OpenResult open_verified_flow(flow::Context& context, const Packet& packet,
                                       const ParsedPacket& parsed);
   /// Notes that a flow has no prospect of a port. Returns true if that newly permits evictions.
@@ -260,6 +262,8 @@ class alignas(64) Vm final : public flow::FlowListener {
 
   /// A UDP or ICMP flow has had no prospect of a port since the last grant.
   bool is_out_of_ports_ = false;
+  /// The same for a new mapping, since the last sweep.
+  bool lacks_port_for_mapping_ = false;
   TokenBucket remote_error_limiter_;
   DropRecords drops_;
   flow::VmLimits& limits_ = host_.store.get_limits(index_);

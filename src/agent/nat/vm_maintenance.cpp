@@ -49,6 +49,7 @@ void Vm::advance_sweep() {
     release_swept_epochs(*result);
     verified_flows_.end_expired_flows();
     downtime_ = {};
+    lacks_port_for_mapping_ = false;
     flow::store_shared(get_state().peak_tuple_count, result->tuple_count);
     scheduler_.record_sweep_end();
     pending_packets_.request_retry();
@@ -100,12 +101,15 @@ PortUsageSample Vm::count_port_usage() {
   }
   held_port_count_ =
       host_.current_time < held_destination_end_time_ ? count_held_ports(held_destination_) : 0;
+  // An ended mapping leaves no record, whose port would count as used and shorten the searches.
+  const std::uint32_t spare_count = sweep_result_.mapping_count / 8;
   return {
-      .tuple_count = tuple_count + held_port_count_,
+      .tuple_count = tuple_count + held_port_count_ + spare_count,
       .busy_count = sweep_result_.busy_count + held_port_count_ + tuple_count -
                     std::min(tuple_count, sweep_result_.tuple_count),
       .live_count = static_cast<std::uint32_t>(std::max(flow::load_shared(state.live_count), 0)),
-      .udp_count = sweep_.get_recount().get_udp_count(),
+      // Mapped sockets share no port anyway.
+      .udp_count = state.has_mappings ? 0 : sweep_.get_recount().get_udp_count(),
       .is_tcp_busiest = sweep_result_.is_tcp_busiest,
       .is_datagram_busiest = !sweep_result_.is_tcp_busiest &&
                              sweep_result_.tuple_count + sweep_result_.busy_count != 0,

@@ -135,15 +135,21 @@ flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
     result = flow::open_flow(context, state, true);
   }
   if (result == flow::OpenResult::NeedsPort) {
-    if (find_refusal_reason({kNoDeadline, parsed})) {
-      permit_eviction(parsed.protocol);
-    }
-    result = searcher_.search_all_ports(context, sweep_result_.foreign_count);
+    result = flow::needs_mapping(state, context.key) ? open_mapped_flow(context, parsed)
+                                                     : search_all_ports(context, parsed);
   }
   if (result == flow::OpenResult::NeedsPort && ports_.get_probation_count() != 0) {
     result = open_verified_flow(context, packet, parsed);
   }
   return result;
+}
+
+flow::OpenResult Vm::search_all_ports(flow::Context& context, const ParsedPacket& parsed) {
+  if (find_refusal_reason({kNoDeadline, parsed})) {
+    permit_eviction(parsed.protocol);
+    lacks_port_for_mapping_ |= context.key.protocol == flow::kMappingProtocol;
+  }
+  return searcher_.search_all_ports(context, sweep_result_.foreign_count);
 }
 
 flow::OpenResult Vm::open_verified_flow(flow::Context& context, const Packet& packet,

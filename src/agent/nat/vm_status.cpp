@@ -42,20 +42,21 @@ void read_traffic_counters(const flow::VmState& state, VmStatus& status) {
 VmStatus Vm::get_status() const {
   const flow::VmState& state = get_state();
   const std::int64_t live_count = std::max(flow::load_shared(state.live_count), 0);
-  VmStatus status{
-      .config = config_,
-      .index = index_,
-      .live_flow_count = static_cast<std::uint32_t>(live_count),
-      .held_tuple_count = static_cast<std::uint32_t>(std::max<std::int64_t>(
-          flow::load_shared(state.record_count) - live_count - sweep_result_.retained_count, 0)),
-      .idle_expired_flows = state.idle_expired_flows,
-      .spoofed_packets = flow::load_shared(state.spoofed_packets),
-      .last_refusal_reason = state.last_refusal_reason,
-      .last_refused_destination = {Ipv4Address(state.last_refused_address),
-                                   state.last_refused_port},
-      .last_refusal_time =
-          std::min(MonotonicTime(Duration(state.last_refusal_ns)), host_.current_time),
-      .drops = drops_};
+  VmStatus status{.config = config_,
+                  .index = index_,
+                  .live_flow_count = static_cast<std::uint32_t>(live_count),
+                  .held_tuple_count = static_cast<std::uint32_t>(std::max<std::int64_t>(
+                      flow::load_shared(state.record_count) - live_count -
+                          sweep_result_.retained_count - sweep_result_.mapping_count,
+                      0)),
+                  .idle_expired_flows = state.idle_expired_flows,
+                  .spoofed_packets = flow::load_shared(state.spoofed_packets),
+                  .last_refusal_reason = state.last_refusal_reason,
+                  .last_refused_destination = {Ipv4Address(state.last_refused_address),
+                                               state.last_refused_port},
+                  .last_refusal_time =
+                      std::min(MonotonicTime(Duration(state.last_refusal_ns)), host_.current_time),
+                  .drops = drops_};
   std::copy_n(state.refusals, status.refusals.values.size(), status.refusals.values.begin());
   read_traffic_counters(state, status);
   add_bandwidth_drops(limits_, status.drops);
@@ -89,7 +90,9 @@ void Vm::add_destination_usage(std::vector<DestinationUsage>& usages) const {
     const std::span buckets = tables_.get_buckets(table);
     const std::span sample = buckets.first(std::min(buckets.size(), kMaxSampledBucketCount));
     visit_records(sample, [&](const flow::Flow& flow) {
-      counts[{{Ipv4Address(flow.remote_address), flow.remote_port}, flow.protocol}] +=
+      // Mappings count as UDP to 0.0.0.0:0, because each takes its port toward every destination.
+      const IpProtocol protocol = flow.is_mapping() ? IpProtocol::Udp : flow.protocol;
+      counts[{{Ipv4Address(flow.remote_address), flow.remote_port}, protocol}] +=
           static_cast<double>(buckets.size()) / static_cast<double>(sample.size());
       return true;
     });
@@ -105,7 +108,7 @@ bool Vm::visit_flows(const std::function<bool(const FlowInfo&)>& visit) const {
     return visit(describe_flow(flow));
   }) && std::ranges::all_of(std::array{0U, 1U}, [&](std::uint32_t table) {
            return visit_records(tables_.get_buckets(table), [&](const flow::Flow& flow) {
-             return !flow::is_open(flow.control.state) ||
+             return !flow::is_open(flow.control.state) || flow.is_mapping() ||
                     flow.control.guest_epoch != get_state().guest_epoch ||
                     visit(describe_flow(flow));
            });

@@ -41,6 +41,13 @@ tl::expected<void, proto::ApplyError> check_policy_requirements(const proto::App
                           "address pools need the feature address_pools: upgrade the nodes that "
                           "`blocknat status` names");
   }
+  if (!has_feature(enabled_features, Feature::EndpointIndependentMapping) &&
+      std::ranges::any_of(request.gateways(), &proto::Gateway::endpoint_independent_mapping)) {
+    return reject_request(
+        proto::ApplyError::CONFLICT,
+        "mapping: endpoint_independent needs the feature endpoint_independent_mapping: upgrade the "
+        "nodes that `blocknat status` names");
+  }
   if (!has_feature(enabled_features, Feature::OperatorPolicy) && needs_operator_policy(request)) {
     return reject_request(
         proto::ApplyError::CONFLICT,

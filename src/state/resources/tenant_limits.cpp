@@ -128,7 +128,7 @@ Status check_tenant_gateway(const Gateway& declared, const Gateway& current) {
                                   extract_reserved_fields(current))) {
     return make_error(
         "a tenant may change only addresses, limits, timeouts and tenant_rules, and must repeat "
-        "the other keys, such as flow_log and denied_destinations");
+        "the other keys, such as flow_log, mapping and denied_destinations");
   }
   // A controller of release 0.2.0 passes a declaration on without the field.
   Gateway values = declared;

@@ -185,6 +185,57 @@ TEST_F(TranslatorTest, ConcurrentProgramsLoseNoUpdateAndShareNoTuple) {
   EXPECT_EQ(get_counters().live_flow_count, kProgramCount * kConnectionCount / 2);
 }
 
+TEST_F(TranslatorTest, ConcurrentProgramsGiveEachSocketOneMapping) {
+  constexpr std::uint16_t kProgramCount = 4;
+  constexpr std::uint16_t kSocketCount = 2000;
+  constexpr std::uint32_t kBlockCount = 48;
+  const auto shared_store = std::make_shared<SharedStore>();
+  gateway.min_ports_per_vm = kBlockCount * 64;
+  gateway.has_endpoint_independent_mapping = true;
+  translator = std::make_unique<Translator>(options, *shared_store, sink, current_time);
+  store = shared_store;
+  translator->set_gateway(gateway, current_time);
+  vm = add_vm();
+  grant_blocks(kBlockCount);
+  // The translator never reaches this time, so it takes no stalled thread's claim for abandoned.
+  const MonotonicTime packet_time = current_time + 24h;
+  // Each program sends from every socket in turn, to a server port of its own.
+  const auto open_flows = [&](std::uint16_t server_port, std::vector<std::uint16_t>& public_ports) {
+    for (Random random(server_port); public_ports.size() < kSocketCount;) {
+      flow::Context context{
+          .view = &shared_store->view,
+          .time_ns = static_cast<std::uint64_t>(packet_time.time_since_epoch().count()),
+          .key = {kVmAddress.get_value(), kServer.address.get_value(),
+                  static_cast<std::uint16_t>(public_ports.size()), server_port, IpProtocol::Udp},
+          .random_bits = static_cast<std::uint32_t>(random())};
+      if (flow::open_flow(context, *shared_store->view.state) == flow::OpenResult::Opened) {
+        public_ports.push_back(context.flow.public_port);
+      } else {
+        std::this_thread::yield();
+      }
+    }
+  };
+  std::array<std::vector<std::uint16_t>, kProgramCount> public_ports;
+  std::atomic<std::size_t> running_count = kProgramCount;
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(kProgramCount);
+    for (std::uint16_t index = 0; index < kProgramCount; ++index) {
+      threads.emplace_back([&, index] {
+        open_flows(4000 + index, public_ports[index]);
+        --running_count;
+      });
+    }
+    while (running_count != 0) {
+      translator->poll_signals(current_time);
+      advance_time(20us);
+    }
+  }
+
+  EXPECT_EQ(std::ranges::count(public_ports, public_ports[0]), kProgramCount);
+  EXPECT_EQ(std::set(public_ports[0].begin(), public_ports[0].end()).size(), kSocketCount);
+}
+
 class PreemptedOpeningTest : public TranslatorTest {
  protected:
   PreemptedOpeningTest() : TranslatorTest(/*is_shared=*/true) { grant_blocks(1); }

@@ -80,6 +80,14 @@ def declare_guest_ids(cluster):
     return result.returncode == 0
 
 
+def declare_mapping(cluster):
+    """Returns False while a node lacks the feature."""
+    manifest = json.dumps({"gateways": [{**GATEWAYS[0], "mapping": "endpoint_independent"}]})
+    result = cluster.run_cli("apply", "-f", "-", "--dry-run", input=manifest, check=False)
+    assert result.returncode == 0 or "mapping" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
 def deny_mail(cluster):
     """Returns False while a node lacks the feature."""
     manifest = json.dumps({"settings": {"denied_destinations": [{"ports": 25}]}})
@@ -104,6 +112,7 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
         # The feature does not concern the borders.
         if not all(name.startswith("border") for name in node_names[node_names.index(node_name):]):
             assert not declare_guest_ids(cluster)
+            assert not declare_mapping(cluster)
         assert not deny_mail(cluster)
         UPGRADE_STEPS[node_name.split("-")[0]](cluster, node_name, datagram_flows)
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
@@ -112,6 +121,7 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
     assert len(pairs) == 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
 
     wait_until(lambda: declare_guest_ids(cluster) and deny_mail(cluster))
+    wait_until(lambda: declare_mapping(cluster))
     for pair in pairs:
         assert_connected(pair[::-1])
 

@@ -7,7 +7,7 @@ import socket
 import pytest
 
 from api_session import ApiSession
-from attachments import receive_token
+from attachments import UdpFlow, receive_token
 from audit.underlay import Underlay
 from dev_cluster import wait_until
 from migrating_guests import RECORD_METRIC, GuestFlows, assert_reset
@@ -241,6 +241,19 @@ def test_flows_wait_for_the_move_of_a_guest_whose_interface_is_gone(region):
     guest.migrate("host-1", "--wait")
 
     flows.assert_kept()
+
+
+def test_socket_keeps_its_endpoint_independent_mapping(create_region):
+    region = create_region("kernel", host_count=2, controller_count=1, mapping="endpoint_independent")
+    guest = region.add_guest()
+    flow = guest.open_udp_flow()
+
+    guest.switch_host("host-1")
+    guest.migrate("host-1", "--wait")
+
+    new_flow = UdpFlow(region.cluster, flow.client)
+    wait_until(new_flow.passes_both)
+    assert new_flow.public_endpoint == flow.public_endpoint
 
 
 def test_hypervisors_move_a_vm_only_with_the_consent_of_both_and_keep_its_suspension(create_region):

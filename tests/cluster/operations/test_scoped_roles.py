@@ -80,6 +80,7 @@ def test_tenant_changes_only_its_gateways(shared_cluster, admin):
                        ("gateways/shop", {**shop, "addresses": blog["addresses"]}),
                        ("gateways/shop", {**shop, "addresses": ["203.0.113.200"]}),
                        ("gateways/shop", {**shop, "flow_log": True}),
+                       ("gateways/shop", {**shop, "mapping": "endpoint_independent"}),
                        ("vms/vm-2", {**admin.get("/v1/vms/vm-2"), "gateway": "shop"}),
                        ("vms/vm-0", {**vm, "gateway": "blog"}), ("vms/vm-0", {**vm, "interface": "vm-2"}),
                        ("vms/new", {**GUEST, "host": "host-0"})]:
