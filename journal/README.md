@@ -88,6 +88,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [API and manifests](decisions/api-and-manifests.md): one decoder and one all-or-nothing planner.
 - [Lease history](decisions/lease-history.md): segment files on each controller, outside etcd.
 - [Usage records](decisions/usage-records.md): cumulative periods that merge by maximum, outside the log.
+- [Flow counts](decisions/flow-counts.md): each path sums by key, and the log has increments.
 - [Status and diagnosis](decisions/truthful-status.md): what `status`, `diagnose` and `apply` may claim.
 - [Enrollment](decisions/enrollment.md): certificates and revocations work without a store quorum.
 - [Authority rotation](decisions/authority-rotation.md): both authorities are replaced without ending a flow.

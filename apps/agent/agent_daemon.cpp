@@ -133,6 +133,7 @@ Status AgentDaemon::initialize(const proto::HandoverProcess* inherited_state) {
   if (inherited_state != nullptr) {
     const auto& lines = inherited_state->flow_log_lines();
     flow_log_.add_lines({lines.begin(), lines.end()});
+    flow_counts_.import_counts(inherited_state->flow_counts());
   }
   watch_sockets();
   for (HostIndex index = 0; index < configuration_.credentials.size(); ++index) {
@@ -156,6 +157,7 @@ proto::HandoverProcess AgentDaemon::export_state() {
   }
   devices_.export_devices(state);
   send_workers_.wait_until_idle();
+  state.set_flow_counts(flow_counts_.export_counts());
   flow_log_.close();
   for (std::string& line : flow_log_.list_unwritten_lines()) {
     state.add_flow_log_lines(std::move(line));
@@ -294,6 +296,7 @@ Status AgentDaemon::start_fast_path(bool is_reload) {
       FastPathDriver::Handlers{
           .on_core_input = [this] { apply_core_changes(); },
           .on_lost_events = std::bind_front(&FlowLog::record_lost_events, &flow_log_),
+          .on_flow_counts = std::bind_front(&FlowCountBuffer::add_counts, &flow_counts_),
           .on_load_failure =
               [this, is_reload] {
                 if (!is_reload) {
@@ -302,6 +305,18 @@ Status AgentDaemon::start_fast_path(bool is_reload) {
               },
           .has_checked_interfaces = [this] { return devices_.has_checked_interfaces(); }});
   return {};
+}
+
+const proto::Vm* AgentDaemon::find_vm(VmId vm_id) const {
+  if (!core_) {
+    return nullptr;
+  }
+  for (const auto& host : core_->get_hosts()) {
+    if (const proto::Vm* vm = host->get_vms().find_declaration(vm_id)) {
+      return vm;
+    }
+  }
+  return nullptr;
 }
 
 void AgentDaemon::start_session(HostIndex host_index) {

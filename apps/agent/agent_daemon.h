@@ -7,6 +7,7 @@
 
 #include "agent/agent_core.h"
 #include "agent_runtime/fast_path_driver.h"
+#include "agent_runtime/flow_count_buffer.h"
 #include "agent_runtime/flow_log.h"
 #include "agent_runtime/host_file.h"
 #include "agent_runtime/host_lock.h"
@@ -63,6 +64,8 @@ class AgentDaemon final : private AgentEnvironment {
   void apply_core_changes();
   void handle_device_packets(VmId vm_id, std::span<const std::span<std::uint8_t>> packets);
   void handle_device_loss(VmId vm_id);
+  /// Returns null unless one of the hosts has the VM.
+  const proto::Vm* find_vm(VmId vm_id) const;
   void start_session(HostIndex host_index);
   void listen_for_peers();
   void watch_sockets();
@@ -121,6 +124,10 @@ class AgentDaemon final : private AgentEnvironment {
                          const proto::Vm& vm) override {
     flow_log_.record_event(event, flow, vm,
                            fast_path_driver_ ? fast_path_driver_->get_event_age() : 0s);
+    flow_counts_.remember_vm(flow.vm_id);
+  }
+  void record_flow_counts(const flow::CountRecord& record) override {
+    flow_counts_.add_counts(record);
   }
   void log_event(std::string_view message) override;
 
@@ -145,6 +152,7 @@ class AgentDaemon final : private AgentEnvironment {
   /// Of the tunnel socket, and of every queue after a stall.
   attachment::DropSampler host_drops_;
   FlowLog flow_log_;
+  FlowCountBuffer flow_counts_{loop_, flow_log_, [this](VmId vm_id) { return find_vm(vm_id); }};
   std::optional<AgentCore> core_;
   PeerSessions peer_sessions_{loop_, configuration_.fast_path.underlay};
   Timer core_timer_;

@@ -95,6 +95,9 @@ class alignas(64) HostAgent final : public nat::TranslatorSink, migration::Migra
   void count_unroutable_packet() { ++counters_.unroutable_packets; }
   void send_to_vm(PortHandle port, std::span<const std::uint8_t> packet) override;
   void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow) override;
+  void record_flow_counts(const flow::CountRecord& record) override {
+    services_.environment.record_flow_counts(record);
+  }
   void report_error(const Error& error) override;
   void save_long_holds() override;
 

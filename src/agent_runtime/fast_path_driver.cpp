@@ -163,6 +163,7 @@ void FastPathDriver::poll_counters() {
     handlers_.on_lost_events(lost_count - std::exchange(reported_count, lost_count));
   }
   read_events();
+  count_reader_.read_records(get_monotonic_time(), handlers_.on_flow_counts);
 }
 
 void FastPathDriver::write_metrics(MetricsWriter& metrics) const {

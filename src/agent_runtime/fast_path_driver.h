@@ -4,6 +4,7 @@
 #include "agent_runtime/egress_driver.h"
 #include "fastpath/agent/agent_fast_path.h"
 #include "fastpath/agent/event_ring.h"
+#include "fastpath/agent/flow_count_reader.h"
 #include "fastpath/agent/kernel_table_store.h"
 #include "fastpath/mode.h"
 #include "io/daemon/metrics.h"
@@ -26,6 +27,7 @@ class FastPathDriver {
     std::function<void()> on_core_input;
     /// Receives the number of flow events that the programs could not queue.
     std::function<void(std::uint64_t)> on_lost_events;
+    fastpath::FlowCountReader::RecordHandler on_flow_counts;
     /// Called if get_load_status becomes an error.
     std::function<void()> on_load_failure;
     /// Returns whether every VM whose interface exists has been attached to the fast path.
@@ -74,6 +76,7 @@ class FastPathDriver {
   EgressDriver egress_{store_.get_maps()};
   std::optional<Status> load_status_;
   MonotonicTime start_time_;
+  fastpath::FlowCountReader count_reader_{store_.get_maps(), start_time_};
   MonotonicTime last_poll_time_;
   MonotonicTime last_traffic_time_;
   Duration event_age_{};

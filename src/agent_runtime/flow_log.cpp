@@ -16,6 +16,8 @@ namespace blocknat::agent {
 namespace {
 
 constexpr int kFormatVersion = 1;
+/// Of "traffic" events, which a reader of the first version does not expect.
+constexpr int kTrafficFormatVersion = 2;
 constexpr std::size_t kMaxFileSize = 256 << 20;
 constexpr std::size_t kRotatedFileCount = 3;
 constexpr Duration kWriteInterval = 100ms;
@@ -105,12 +107,34 @@ void FlowLog::record_event(nat::FlowEvent event, const nat::FlowInfo& flow, cons
                            Duration age) {
   start_writer();
   const std::scoped_lock lock(mutex_);
-  if (queue_.size() == max_queued_events_) {
+  if (queue_.size() >= max_queued_events_) {
     ++dropped_count_;
     return;
   }
-  queue_.push_back({get_unix_milliseconds() - to_milliseconds(age), event, flow, vm.name(),
-                    vm.gateway(), vm.host()});
+  queue_.push_back({get_unix_milliseconds() - to_milliseconds(age), event, flow,
+                    VmNames{vm.name(), vm.gateway(), vm.host()}});
+}
+
+void FlowLog::record_counts(const flow::CountRecord& record, const VmNames& names) {
+  const flow::CountKey& key = record.key;
+  const nat::FlowInfo flow{
+      .vm_id = VmId(key.vm_id),
+      .lease_id = LeaseId(key.lease_id),
+      .protocol = static_cast<IpProtocol>(key.protocol),
+      .private_endpoint = {Ipv4Address(key.private_address), key.private_port},
+      .public_endpoint = {Ipv4Address(key.public_address), key.public_port},
+      .remote = {Ipv4Address(key.remote_address), static_cast<std::uint16_t>(key.remote_port)}};
+  start_writer();
+  const std::scoped_lock lock(mutex_);
+  queue_.push_back({.unix_milliseconds = get_unix_milliseconds(),
+                    .flow = flow,
+                    .names = names,
+                    .counts = record.counts});
+}
+
+std::size_t FlowLog::get_room_for_counts() const {
+  const std::scoped_lock lock(mutex_);
+  return max_queued_events_ / 2 - std::min(queue_.size(), max_queued_events_ / 2);
 }
 
 void FlowLog::close() {
@@ -154,18 +178,27 @@ std::uint64_t FlowLog::get_dropped_count() const {
 
 std::string FlowLog::format_record(const Record& record) {
   const nat::FlowInfo& flow = record.flow;
-  return boost::json::serialize(boost::json::object{{"version", kFormatVersion},
-                                                    {"time", format_time(record.unix_milliseconds)},
-                                                    {"event", to_string(record.event)},
-                                                    {"gateway", record.gateway_name},
-                                                    {"host", record.host_name},
-                                                    {"vm", record.vm_name},
-                                                    {"attachment_id", flow.vm_id.get_value()},
-                                                    {"lease_id", flow.lease_id.get_value()},
-                                                    {"protocol", to_string(flow.protocol)},
-                                                    {"private", to_string(flow.private_endpoint)},
-                                                    {"public", to_string(flow.public_endpoint)},
-                                                    {"destination", to_string(flow.remote)}});
+  boost::json::object line{{"version", record.counts ? kTrafficFormatVersion : kFormatVersion},
+                           {"time", format_time(record.unix_milliseconds)},
+                           {"event", record.counts ? "traffic" : to_string(record.event)},
+                           {"gateway", record.names.gateway},
+                           {"host", record.names.host},
+                           {"vm", record.names.vm},
+                           {"attachment_id", flow.vm_id.get_value()},
+                           {"lease_id", flow.lease_id.get_value()},
+                           {"protocol", to_string(flow.protocol)},
+                           {"private", to_string(flow.private_endpoint)},
+                           {"public", to_string(flow.public_endpoint)},
+                           {"destination", to_string(flow.remote)}};
+  if (record.counts) {
+    constexpr auto kOutbound = static_cast<std::size_t>(flow::Direction::Outbound);
+    constexpr auto kInbound = static_cast<std::size_t>(flow::Direction::Inbound);
+    line["outbound_packets"] = record.counts->packets[kOutbound];
+    line["outbound_bytes"] = record.counts->bytes[kOutbound];
+    line["inbound_packets"] = record.counts->packets[kInbound];
+    line["inbound_bytes"] = record.counts->bytes[kInbound];
+  }
+  return boost::json::serialize(line);
 }
 
 void FlowLog::format_batch(const std::vector<Record>& records, std::uint64_t gap_size,

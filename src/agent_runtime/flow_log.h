@@ -3,14 +3,22 @@
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "agent/flow/flow_counts.h"
 #include "agent/nat/status.h"
 #include "protocol/resources.pb.h"
 
 namespace blocknat::agent {
+
+struct VmNames {
+  std::string vm;
+  std::string gateway;
+  std::string host;
+};
 
 /// Writes one JSON line for each flow event. A thread, started by the first event, formats and
 /// writes them, so a slow disk never delays packets: events are dropped instead, and a line with
@@ -23,6 +31,10 @@ class FlowLog {
   /// The event happened `age` ago.
   void record_event(nat::FlowEvent event, const nat::FlowInfo& flow, const proto::Vm& vm,
                     Duration age = {});
+  /// Queues a "traffic" event, whatever the queue's size.
+  void record_counts(const flow::CountRecord& record, const VmNames& names);
+  /// Returns how many of those fit without taking the room of other events.
+  std::size_t get_room_for_counts() const;
   /// Adds events that were lost elsewhere to the next gap.
   void record_lost_events(std::uint64_t count);
   /// Writes the queued events, unless it is paused, and closes the file. A later event opens it
@@ -42,9 +54,9 @@ class FlowLog {
     std::int64_t unix_milliseconds = 0;
     nat::FlowEvent event = nat::FlowEvent::Created;
     nat::FlowInfo flow;
-    std::string vm_name;
-    std::string gateway_name;
-    std::string host_name;
+    VmNames names;
+    /// If set, `event` is unused.
+    std::optional<flow::FlowCounts> counts;
   };
 
   static std::string format_record(const Record& record);

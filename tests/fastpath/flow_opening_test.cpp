@@ -3,6 +3,7 @@
 #include <future>
 
 #include "fastpath/agent/event_ring.h"
+#include "fastpath/agent/flow_count_reader.h"
 #include "io/clock.h"
 #include "packet/build.h"
 #include "packet/checksum.h"
@@ -218,6 +219,40 @@ TEST_P(FlowOpeningTest, QueuesAnEventForTheFlowLog) {
   EXPECT_EQ(records[0].vm_id, 1U);
   EXPECT_EQ(records[0].flow.private_port, 77);
   EXPECT_GE(MonotonicTime(Duration(records[0].time_ns)), start_time);
+}
+
+TEST_P(FlowOpeningTest, CountsEachPacketOnceWhileTheCountsAreRead) {
+  constexpr std::uint64_t kPacketCount = 5000;
+  start_agent({.flow_log = true});
+  const Bytes packet = make_first_packet(77, kServer);
+  const auto send_packets = [&] {
+    for (std::uint64_t index = 0; index < kPacketCount; ++index) {
+      EXPECT_TRUE(wait_until([&] { return run_outbound(packet).has_value(); }));
+    }
+  };
+  flow::FlowCounts sum{};
+  MonotonicTime current_time;
+  FlowCountReader reader(agent_->get_maps(), current_time);
+  const auto read_counts = [&] {
+    reader.read_records(current_time += FlowCountReader::kGracePeriod, [&](const auto& record) {
+      EXPECT_EQ(record.key.private_port, 77);
+      sum += record.counts;
+    });
+  };
+
+  for (int round = 0; round < 3; ++round) {
+    auto first_sender = std::async(std::launch::async, send_packets);
+    auto second_sender = std::async(std::launch::async, send_packets);
+    read_counts();
+    first_sender.get();
+    second_sender.get();
+  }
+  read_counts();
+  read_counts();
+
+  EXPECT_EQ(sum.packets[0], 6 * kPacketCount);
+  EXPECT_EQ(sum.bytes[0], 6 * kPacketCount * packet.size());
+  EXPECT_EQ(sum.packets[1], 0);
 }
 
 TEST_P(FlowOpeningTest, ConcurrentProgramsGiveEachFlowOneTupleWhileTheTableGrows) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "agent/flow/flow_counts.h"
 #include "agent/nat/status.h"
 #include "base/ids.h"
 #include "protocol/control.pb.h"
@@ -133,6 +134,8 @@ class EventLog {
   /// Called for the flows of gateways with `flow_log`.
   virtual void record_flow_event(nat::FlowEvent event, const nat::FlowInfo& flow,
                                  const proto::Vm& vm) = 0;
+  /// Called for each packet of those flows that the core translates.
+  virtual void record_flow_counts(const flow::CountRecord& /*record*/) {}
   /// Receives infrequent state changes that an operator should see.
   virtual void log_event(std::string_view message) = 0;
 };

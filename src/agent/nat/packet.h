@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <span>
 
+#include "agent/flow/flow_counts.h"
 #include "agent/nat/config.h"
 #include "agent/nat/status.h"
 
@@ -33,6 +34,8 @@ class TranslatorSink {
   virtual void save_long_holds() {}
   /// Called for gateways with `flow_log`.
   virtual void record_flow_event(FlowEvent /*event*/, const FlowInfo& /*flow*/) {}
+  /// Called for each packet that such a gateway's VM sends or receives.
+  virtual void record_flow_counts(const flow::CountRecord& /*record*/) {}
 };
 
 /// One IPv4 packet of a batch, with complete checksums and without segmentation offload. It is

@@ -32,7 +32,7 @@ template <flow::Direction PacketDirection>
 [[gnu::always_inline]] inline void forward_packet(HostServices& host, const Vm& vm,
                                                   const flow::Flow& flow, Packet& packet,
                                                   const ParsedPacket& parsed) {
-  vm.admit_packet<PacketDirection>(host, flow.lease_id, packet);
+  vm.admit_packet<PacketDirection>(host, flow, packet);
   rewrite_packet<PacketDirection>(flow, packet, parsed, host.options.tunnel_mtu);
 }
 

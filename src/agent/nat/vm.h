@@ -83,10 +83,10 @@ class alignas(64) Vm final : public flow::FlowListener {
                           const PortHint* hint = nullptr);
   /// Sends the waiting packets that can open a flow now, and refuses the others.
   void flush_pending_packets();
-  /// Marks and counts a tracked `packet` as forwarded under `lease_id`, unless it exceeds a
+  /// Marks and counts a tracked `packet` of `flow` as forwarded, unless it exceeds a
   /// bandwidth limit. `host` is the VM's: the parameter saves loading a second cache line.
   template <flow::Direction PacketDirection>
-  [[gnu::always_inline]] bool admit_packet(HostServices& host, std::uint64_t lease_id,
+  [[gnu::always_inline]] bool admit_packet(HostServices& host, const flow::Flow& flow,
                                            Packet& packet) const {
     const std::uint32_t length = packet.length;
     if (exceeds_bandwidth(tables_.get_view(), PacketDirection, host.get_time_ns(), length))
@@ -98,9 +98,13 @@ class alignas(64) Vm final : public flow::FlowListener {
     flow::TrafficCounters& counters = get_state().traffic[0];
     flow::add_to_word(context, counters.packets[static_cast<int>(PacketDirection)], 1);
     flow::add_to_word(context, counters.bytes[static_cast<int>(PacketDirection)], length);
+    if (get_state().has_flow_log) [[unlikely]] {
+      host.sink.record_flow_counts({flow::make_count_key(config_.id.get_value(), flow),
+                                    flow::make_counts(PacketDirection, 1, length)});
+    }
     packet.should_forward = true;
     if constexpr (PacketDirection == flow::Direction::Outbound) {
-      packet.lease_id = LeaseId(lease_id);
+      packet.lease_id = LeaseId(flow.lease_id);
       ++host.counters.outbound_packets;
       host.counters.outbound_bytes += length;
     } else {
@@ -207,7 +211,7 @@ class alignas(64) Vm final : public flow::FlowListener {
   bool has_flow(const ParsedPacket& parsed) const;
   std::optional<RefusalReason> find_refusal_reason(const PendingPacket& pending) const;
 
-  void finish_inbound(Packet& packet);
+  void finish_inbound(const flow::Flow& flow, Packet& packet);
   bool translate_verified_reply(flow::Context& context, Packet& packet, const ParsedPacket& parsed);
   /// Returns false if the server's other connection is certainly none that the VM still uses.
   bool avoid_collision(flow::Context& context);

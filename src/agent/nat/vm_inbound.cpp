@@ -30,7 +30,7 @@ bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
   switch (flow::track_packet<kInbound>(context, get_state())) {
     [[likely]] case flow::Verdict::Forward:
       rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
-      finish_inbound(packet);
+      finish_inbound(context.flow, packet);
       break;
     case flow::Verdict::NoFlow:
     case flow::Verdict::LeaseMismatch:
@@ -49,7 +49,7 @@ bool Vm::translate_inbound(Packet& packet, const ParsedPacket& parsed) {
       if (!avoid_collision(context)) {
         if (flow::may_see_stale_segment(context.flow.control)) {
           rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
-          finish_inbound(packet);
+          finish_inbound(context.flow, packet);
           break;
         }
         record_stale_peer(context, packet, parsed);
@@ -79,7 +79,7 @@ bool Vm::translate_verified_reply(flow::Context& context, Packet& packet,
     host_.count_drop(DropReason::TtlExpired);
   } else {
     rewrite_packet<kInbound>(context.flow, packet, parsed, host_.options.tunnel_mtu);
-    finish_inbound(packet);
+    finish_inbound(context.flow, packet);
   }
   return true;
 }
@@ -163,17 +163,17 @@ bool Vm::translate_inbound_error(Packet& packet, const ParsedPacket& parsed,
     }
     rewrite_icmp_error(packet.get_bytes(), parsed, quoted, EndpointRole::Destination,
                        get_translated_endpoint(kInbound, flow), -flow::get_tcp_shift(flow));
-    finish_inbound(packet);
+    finish_inbound(context.flow, packet);
   }
   return true;
 }
 
-void Vm::finish_inbound(Packet& packet) {
+void Vm::finish_inbound(const flow::Flow& flow, Packet& packet) {
   if (!has_guest_) [[unlikely]] {
     host_.count_drop(DropReason::UnknownVm);
     return;
   }
-  if (!admit_packet<kInbound>(host_, packet.lease_id.get_value(), packet)) [[unlikely]] {
+  if (!admit_packet<kInbound>(host_, flow, packet)) [[unlikely]] {
     return;
   }
   packet.should_forward = packet.length <= host_.options.vm_mtu ||

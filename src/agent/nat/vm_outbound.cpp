@@ -208,7 +208,7 @@ void Vm::translate_outbound_fragment(const Packet& fragment) {
 }
 
 void Vm::finish_outbound(const flow::Context& context, Packet& packet) {
-  if (!admit_packet<kOutbound>(host_, context.flow.lease_id, packet)) [[unlikely]] {
+  if (!admit_packet<kOutbound>(host_, context.flow, packet)) [[unlikely]] {
     return;
   }
   const flow::IdentificationPlan plan =

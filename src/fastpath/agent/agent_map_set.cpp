@@ -1,5 +1,6 @@
 #include "fastpath/agent/agent_map_set.h"
 
+#include "agent/flow/flow_counts.h"
 #include "agent/flow/vm_limits.h"
 #include "fastpath/agent/external_path.h"
 #include "fastpath/agent/pinned_regions.h"
@@ -56,6 +57,11 @@ Result<AgentMapSet> open_maps(
       {"first_packets", &AgentMapSet::first_packets,
        define_array<FirstPacketRecord>(kFirstPacketCapacity)},
       {"external_path", &AgentMapSet::external_path, define_array<ExternalPathState>(1)},
+      {"count_state", &AgentMapSet::count_state, define_array<FlowCountState>(1)},
+      {"flow_counts_0", &AgentMapSet::flow_counts_0,
+       define_hash<flow::CountKey, flow::FlowCounts>(kFlowCountCapacity)},
+      {"flow_counts_1", &AgentMapSet::flow_counts_1,
+       define_hash<flow::CountKey, flow::FlowCounts>(kFlowCountCapacity)},
       {"events", &AgentMapSet::events, {BPF_MAP_TYPE_RINGBUF, 0, 0, kEventRingSize}}};
   AgentMapSet maps;
   for (auto [name, member, definition] : rows) {

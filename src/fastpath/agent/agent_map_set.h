@@ -37,6 +37,9 @@ struct AgentMapSet {
   BpfMap events;
   BpfMap first_packets;
   BpfMap external_path;
+  BpfMap count_state;
+  BpfMap flow_counts_0;
+  BpfMap flow_counts_1;
 };
 
 }  // namespace blocknat::fastpath

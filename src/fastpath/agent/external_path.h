@@ -23,7 +23,7 @@ void close_external_path(const PinDirectory& pins);
 /// Returns ExternalPathState::loss_count, after counting each deadline that has passed.
 std::uint64_t query_external_loss_count(const AgentMapSet& maps, MonotonicTime current_time);
 
-/// Loads `submit_event` and `add_counts`.
+/// Loads `submit_event`, `submit_counts` and `add_counts`.
 Result<BpfObject> load_report_programs(const AgentMapSet& maps);
 /// Loads `steer_replies`, with a SteeringTable and a BPF_MAP_TYPE_XSKMAP.
 Result<BpfObject> load_steering_program(const BpfMap& table, const BpfMap& sockets);

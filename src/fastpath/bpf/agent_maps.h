@@ -123,6 +123,16 @@ struct FlowEventRecord {
   flow::FlowEvent event;
 };
 
+/// The flows that each of the two maps `flow_counts_0` and `flow_counts_1` can hold.
+inline constexpr uint32_t kFlowCountCapacity = 65536;
+
+/// The programs add to one map while the daemon empties the other.
+struct FlowCountState {
+  uint64_t current_map;
+  /// Set after a program has added a key to that map.
+  uint32_t has_keys[2];
+};
+
 /// Why a program has left a VM's packet, or a tunnel data frame, to the daemon.
 enum class SlowPathReason : uint32_t {
   /// ICMP, a fragment, IP options, an expiring TTL, UDP segmentation offload or a malformed packet.

@@ -13,7 +13,7 @@ inline constexpr uint32_t kKeyVersionIndexBits = 12;
 
 /// Its last part changes with ExternalPathState, and with each check that is added to the programs.
 inline constexpr uint64_t kExternalLayoutId =
-    uint64_t{flow::kLayoutVersion} << 32U | uint64_t{kMapLayoutVersion} << 16U | 2U;
+    uint64_t{flow::kLayoutVersion} << 32U | uint64_t{kMapLayoutVersion} << 16U | 3U;
 
 /// On CLOCK_MONOTONIC, or 0. A thread that reads an uplink postpones it while it runs.
 struct alignas(64) ThreadDeadline {

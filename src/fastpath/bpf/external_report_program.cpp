@@ -2,7 +2,7 @@
 // these with a system call.
 
 #include "fastpath/bpf/external_path.h"
-#include "fastpath/bpf/flow_access.h"
+#include "fastpath/bpf/flow_counting.h"
 #include "fastpath/bpf/frame.h"
 
 using namespace blocknat;
@@ -33,5 +33,11 @@ extern "C" [[gnu::section("syscall")]] int add_counts(const ExternalCounts* inpu
     flow::add_shared(totals->opened_flows, input->opened_flows);
     flow::add_shared(totals->direct_packets, input->direct_packets);
   }
+  return 0;
+}
+
+extern "C" [[gnu::section("syscall")]] int submit_counts(const flow::CountRecord* input) {
+  const flow::CountRecord record = *input;  // A helper cannot read the input.
+  add_flow_counts(record);
   return 0;
 }

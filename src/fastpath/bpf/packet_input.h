@@ -2,6 +2,7 @@
 
 // Reads a packet's headers for the flow code, and counts the packet once it is translated.
 
+#include "fastpath/bpf/flow_counting.h"
 #include "fastpath/bpf/flow_preload.h"
 #include "fastpath/bpf/packet_rewrite.h"
 
@@ -65,8 +66,29 @@ bool can_translate_udp_segments(const __sk_buff& buffer, const PacketState& stat
          has_pseudo_header_sum(buffer, kPacketOffset<PacketDirection>);
 }
 
+/// Its own stack frame keeps its variables out of the callers', which are near the limit of Linux
+/// 6.1.
+// NOLINTNEXTLINE(misc-definitions-in-headers): a BPF object has one translation unit.
+BLOCKNAT_BPF_FUNCTION int count_logged_packet(__sk_buff* buffer, uint32_t is_inbound) {
+  const PacketState* const state = find_element(packet_state, 0);
+  const flow::VmState* const vm = state != nullptr ? flow::find_vm_state(state->context) : nullptr;
+  if (vm == nullptr) {
+    return 0;
+  }
+  const uint32_t packet_count = count_wire_packets({*buffer, *state});
+  const uint32_t byte_count = count_wire_bytes({*buffer, *state}, packet_count);
+  add_flow_counts({flow::make_count_key(vm->vm_id, state->context.flow),
+                   is_inbound != 0
+                       ? flow::make_counts(Direction::Inbound, packet_count, byte_count)
+                       : flow::make_counts(Direction::Outbound, packet_count, byte_count)});
+  return 0;
+}
+
 template <Direction PacketDirection>
-void count_forwarded_packet(const __sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
+void count_forwarded_packet(__sk_buff& buffer, const PacketState& state, flow::VmState& vm) {
+  if (vm.has_flow_log) [[unlikely]] {
+    count_logged_packet(&buffer, PacketDirection == Direction::Inbound);
+  }
   count_packet(PacketDirection == Direction::Outbound ? &Counters::outbound : &Counters::inbound,
                state.length);
   const uint32_t packet_count = count_wire_packets({buffer, state});

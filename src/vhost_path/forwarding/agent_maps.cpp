@@ -55,6 +55,7 @@ AgentMaps::AgentMaps(fastpath::PinDirectory pins, fastpath::AgentMapSet map_set,
       pin_id_(query_pin_id()),
       programs_(std::move(programs)),
       event_descriptor_(programs_.get_program_descriptor("submit_event")),
+      flow_count_descriptor_(programs_.get_program_descriptor("submit_counts")),
       count_descriptor_(programs_.get_program_descriptor("add_counts")) {}
 
 std::uint64_t AgentMaps::query_pin_id() const {
@@ -76,6 +77,10 @@ FileDescriptor AgentMaps::find_table(std::uint32_t key) const {
 
 void AgentMaps::submit_event(fastpath::ExternalEvent event) const {
   run_program(event_descriptor_, event);
+}
+
+void AgentMaps::submit_flow_counts(flow::CountRecord record) const {
+  run_program(flow_count_descriptor_, record);
 }
 
 void AgentMaps::add_counts(fastpath::ExternalCounts counts) const {

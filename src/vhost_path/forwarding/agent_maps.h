@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/flow/flow_counts.h"
 #include "fastpath/agent/external_path.h"
 #include "fastpath/bpf/host_watch.h"
 
@@ -27,6 +28,7 @@ class AgentMaps {
   FileDescriptor find_table(std::uint32_t key) const;
 
   void submit_event(fastpath::ExternalEvent event) const;
+  void submit_flow_counts(flow::CountRecord record) const;
   void add_counts(fastpath::ExternalCounts counts) const;
 
   const fastpath::AgentMapSet maps;
@@ -41,6 +43,7 @@ class AgentMaps {
   std::uint64_t pin_id_;
   fastpath::BpfObject programs_;
   int event_descriptor_;
+  int flow_count_descriptor_;
   int count_descriptor_;
 };
 

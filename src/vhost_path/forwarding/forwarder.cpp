@@ -25,7 +25,25 @@ void Forwarder::start_round(MonotonicTime current_time) {
   }
 }
 
+void Forwarder::count_logged_packet(flow::Direction direction, std::uint32_t length) {
+  // Each flow costs a system call, so this bounds the thread's pause to about a millisecond.
+  constexpr std::size_t kMaxFlowCount = 1024;
+  flow_counts_[flow::make_count_key(context_.view->state->vm_id, context_.flow)] +=
+      flow::make_counts(direction, 1, length);
+  if (flow_counts_.size() == kMaxFlowCount) {
+    report_flow_counts();
+  }
+}
+
+void Forwarder::report_flow_counts() {
+  for (const auto& [key, counts] : flow_counts_) {
+    maps_.submit_flow_counts({key, counts});
+  }
+  flow_counts_.clear();
+}
+
 void Forwarder::report_counts() {
+  report_flow_counts();
   if (const auto& [outbound, inbound] = unreported_counts_.traffic;
       outbound.packets + inbound.packets != 0) {
     maps_.add_counts(std::exchange(unreported_counts_, {}));

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "agent/nat/count_key_hash.h"
 #include "agent/nat/flow_prefetch.h"
 #include "base/random.h"
 #include "packet/parse.h"
@@ -70,9 +73,12 @@ class Forwarder {
   /// Like flow::track_packet, and without a search if the prefetch has found the record.
   template <flow::Direction PacketDirection>
   flow::Verdict track_packet(const Lookup& lookup, const VmView& vm);
-  /// Returns false if the tracked packet exceeds a bandwidth limit, and must be dropped.
+  /// Returns false if the tracked packet exceeds a bandwidth limit, and must be dropped. Otherwise
+  /// counts it for a flow log.
   template <flow::Direction PacketDirection>
   bool admit_packet(const Lookup& lookup);
+  void count_logged_packet(flow::Direction direction, std::uint32_t length);
+  void report_flow_counts();
   template <flow::Direction PacketDirection>
   void rewrite_packet(const Lookup& lookup);
   void send_to_host(FrameSink& host, std::span<const Frame> parts);
@@ -116,6 +122,8 @@ class Forwarder {
   CachedMap<std::uint32_t, bool> borders_{maps_, maps_.maps.borders};
   CachedMap<std::uint32_t, bool> direct_addresses_{maps_, maps_.maps.direct_addresses};
   fastpath::ExternalCounts unreported_counts_{};
+  boost::unordered_flat_map<flow::CountKey, flow::FlowCounts, nat::CountKeyHash> flow_counts_{
+      0, nat::CountKeyHash{random_()}};
 
   /// As of the start of the round, or zero without a permit. A later permit need not cover the
   /// leases that the round has used (S12).

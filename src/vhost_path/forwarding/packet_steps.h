@@ -90,9 +90,15 @@ void Forwarder::read_packet(const Lookup& lookup) {
 template <flow::Direction PacketDirection>
 bool Forwarder::admit_packet(const Lookup& lookup) {
   flow::VmLimits& limits = *context_.view->limits;
-  return !flow::load_shared(limits.has_bandwidth_limit) ||
-         flow::admit_transfer(limits,
-                              {PacketDirection, context_.time_ns, 1, lookup.parsed.total_length});
+  const std::uint32_t length = lookup.parsed.total_length;
+  if (flow::load_shared(limits.has_bandwidth_limit) &&
+      !flow::admit_transfer(limits, {PacketDirection, context_.time_ns, 1, length})) {
+    return false;
+  }
+  if (context_.view->state->has_flow_log) [[unlikely]] {
+    count_logged_packet(PacketDirection, length);
+  }
+  return true;
 }
 
 template <flow::Direction PacketDirection>

@@ -10,9 +10,10 @@ import time
 
 import pytest
 
-from attachments import PUBLIC_ADDRESSES, get_link, receive_token, run_ip_commands
+from attachments import PUBLIC_ADDRESSES, UdpFlow, get_link, receive_token, run_ip_commands
 from audit.underlay import Underlay
 from dev_cluster import KERNEL_VERSION, wait_until
+from flow_counts import CountedFlow
 from guests import VethGuest, receives_text
 from network_namespace import NetworkNamespace
 from tcp_pairs import SERVER_ADDRESS, assert_bulk_transfer_is_intact, assert_connected
@@ -308,6 +309,11 @@ def test_flow_log_has_the_flows_of_the_threads_and_the_process_stops(create_clus
         client_port = guest.open_tcp_pair()[0].getsockname()[1]
 
         wait_until(lambda: f'"private":"10.0.0.5:{client_port}"' in log_path.read_text())
+        flow = CountedFlow(UdpFlow(region.cluster, guest.create_socket(socket.SOCK_DGRAM)))
+        initial_count = region.count_packets("inbound")
+        flow.exchange_datagrams(100)
+        flow.assert_logged("web", lambda: [log_path])
+        assert region.count_packets("inbound") > initial_count
         region.process.terminate()
         assert region.process.wait(timeout=60) == 0
 
