@@ -13,6 +13,7 @@
 #include "io/file.h"
 #include "launcher/command_socket.h"
 #include "launcher/local_cluster.h"
+#include "launcher/node_arguments.h"
 
 namespace blocknat::dev {
 namespace {
@@ -22,16 +23,7 @@ using launcher::NodeState;
 
 constexpr Duration kStartTimeout = 60s;
 constexpr Duration kVmPollInterval = 200ms;
-
-/// Linux can allocate a BPF map without yielding the CPU. A border's default of 64 MiB then stalls
-/// the other nodes on that CPU, real-time threads included, for up to 280 ms on a virtual machine.
-void limit_fast_path_blocks(std::vector<std::string>& arguments) {
-  if (std::ranges::none_of(arguments, [](const std::string& argument) {
-        return argument.starts_with("--fast-path-blocks");
-      })) {
-    arguments.emplace_back("--fast-path-blocks=262144");
-  }
-}
+constexpr std::size_t kFastPathBlockCount = 262144;
 
 std::string get_string(const boost::json::value& object, const char* key) {
   const boost::json::value* value = object.as_object().if_contains(key);
@@ -215,7 +207,7 @@ Status run_dev_cluster(const DevOptions& options, const std::function<void()>& o
       std::ranges::copy(entry->second, std::back_inserter(node.extra_arguments));
     }
     if (node.kind == NodeKind::Border) {
-      limit_fast_path_blocks(node.extra_arguments);
+      launcher::limit_fast_path_blocks(node, kFastPathBlockCount);
     }
   }
   std::error_code error;

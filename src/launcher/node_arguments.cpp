@@ -1,5 +1,7 @@
 #include "launcher/node_arguments.h"
 
+#include <algorithm>
+
 #include "io/child_process.h"
 #include "io/file.h"
 
@@ -105,6 +107,14 @@ Arguments make_node_arguments(const ClusterOptions& options, const NodeSpec& nod
 }
 
 // The script finds the CLI through a symbolic link, so that no path is quoted into shell code.
+void limit_fast_path_blocks(NodeSpec& border, std::size_t block_count) {
+  if (std::ranges::none_of(border.extra_arguments, [](const std::string& argument) {
+        return argument.starts_with("--fast-path-blocks");
+      })) {
+    add_option(border.extra_arguments, "--fast-path-blocks", std::to_string(block_count));
+  }
+}
+
 Status write_fence_command(const ClusterOptions& options) {
   const std::filesystem::path link = options.directory / "blocknat";
   unlink(link.c_str());

@@ -1,11 +1,11 @@
 """The router and the borders' settings of `blocknat dev`."""
 
-import pathlib
 import time
 
 import pytest
 
 from border_routing import list_next_hops, wait_for_next_hops
+from dev_cluster import get_largest_map_size
 
 
 def test_silent_border_is_the_last_resort(create_cluster):
@@ -35,6 +35,4 @@ def test_border_allocates_no_large_kernel_map(create_cluster, arguments, max_meb
     """The allocation of a large map stalls every node on the same CPU."""
     cluster = create_cluster().start("--controllers=1", "--borders=1", "--border-argument=--fast-path=on", *arguments)
 
-    mappings = pathlib.Path(f"/proc/{cluster.get_nodes()['border-0']['pid']}/maps").read_text().splitlines()
-    address_ranges = [line.split()[0].split("-") for line in mappings if "bpf-map" in line]
-    assert max(int(end, 16) - int(start, 16) for start, end in address_ranges) <= max_mebibytes << 20
+    assert 0 < get_largest_map_size(cluster.get_nodes()["border-0"]["pid"]) <= max_mebibytes << 20

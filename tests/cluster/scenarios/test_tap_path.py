@@ -1,8 +1,10 @@
 """`blocknat sim run --packet-path tap`: scenarios on network devices, through the kernel programs."""
 
+import subprocess
+
 import pytest
 
-from dev_cluster import can_create_namespaces
+from dev_cluster import can_create_namespaces, get_largest_map_size
 from sim_runner import SCENARIO_DIRECTORY, run_scenario, start_scenario
 
 needs_namespaces = pytest.mark.skipif(not can_create_namespaces(), reason="creating network namespaces requires root")
@@ -38,6 +40,19 @@ def test_each_nat_carries_the_traffic_and_is_charged_its_kernel_time(tmp_path, n
     assert min(receive_seconds["agent"], receive_seconds["border"], port_seconds["agent"]) > 0
     daemon_seconds = report["cpu_seconds"]["agent"] - receive_seconds["agent"] - port_seconds["agent"]
     assert (daemon_seconds > 1e-6) == (nat == "blocknat")
+
+
+@needs_namespaces
+def test_border_allocates_no_large_kernel_map(tmp_path):
+    """The allocation of a large map stalls every node on the same CPU."""
+    path = write_scenario(tmp_path, SMALL_SCENARIO.replace("duration: 2s", "duration: 60s"))
+    with start_scenario(path, "--packet-path", "tap", "--work-directory", tmp_path / "work") as process:
+        try:
+            assert any("connections/s" in line for line in process.stdout)
+            pid = subprocess.check_output(["pgrep", "--full", f"blocknat-border .*{tmp_path}/work/"])
+            assert 0 < get_largest_map_size(int(pid)) <= 4 << 20
+        finally:
+            process.terminate()
 
 
 @needs_namespaces

@@ -30,6 +30,13 @@ def wait_until(predicate, timeout=20, description=None):
     return result
 
 
+def get_largest_map_size(pid):
+    """Returns the size in bytes of the largest BPF map that the process has mapped, or 0."""
+    mappings = pathlib.Path(f"/proc/{pid}/maps").read_text().splitlines()
+    address_ranges = [line.split()[0].split("-") for line in mappings if "bpf-map" in line]
+    return max((int(end, 16) - int(start, 16) for start, end in address_ranges), default=0)
+
+
 def remove_write_ahead_logs(directory):
     """etcd preallocates 64 MB for each log segment. The daemons' text logs stay for inspection."""
     for path in list(directory.rglob("wal/*")):

@@ -1,12 +1,14 @@
 #include "api/client/client_context.h"
 #include "io/file.h"
 #include "launcher/local_cluster.h"
+#include "launcher/node_arguments.h"
 #include "sim/standin/processes/credentials.h"
 #include "sim/standin/processes/network/receive_threads.h"
 #include "sim/standin/processes/network/run_network.h"
 #include "sim/standin/processes/participants/node_faults.h"
 #include "sim/standin/processes/participants/participant.h"
 #include "sim/standin/processes/participants/vhost_daemons.h"
+#include "state/resources/block_layout.h"
 
 namespace blocknat::sim {
 namespace {
@@ -128,6 +130,9 @@ class Supervisor final : public Participant {
   std::string last_error_;
 };
 
+/// The borders of a larger region keep their default capacity.
+constexpr std::size_t kMaxLimitedBlockCount = 1U << 22U;
+
 /// Makes a border or an agent use the devices of its namespace, which is appended to `namespaces`.
 Status attach_to_namespace(const RunContext& context, NodeSpec& node,
                            std::vector<dev::NetworkNamespace>& namespaces) {
@@ -141,6 +146,13 @@ Status attach_to_namespace(const RunContext& context, NodeSpec& node,
   }
   if (node.kind == NodeKind::Border) {
     arguments.insert(arguments.end(), {"--tun", kBorderTunName});
+    // This suffices for every block size.
+    constexpr std::size_t kMaxBlocksPerAddress = 65536 / kMinBlockSize;
+    const std::size_t block_count =
+        context.plan.initial_gateway_by_address.size() * kMaxBlocksPerAddress;
+    if (block_count <= kMaxLimitedBlockCount) {
+      launcher::limit_fast_path_blocks(node, block_count);
+    }
   }
   return {};
 }
