@@ -191,7 +191,7 @@ bool AgentCore::begin_event(MonotonicTime current_time) {
   ++counters_.stalls;
   loss_check_time_ = std::min(loss_check_time_ + stall_duration, current_time);
   check_tunnel_loss(current_time);
-  borders_.handle_stall(current_time);
+  borders_.handle_stall(lateness, current_time);
   for (const auto& host : hosts_) {
     host->handle_stall(stall_duration);
   }

@@ -282,6 +282,25 @@ TEST_F(BorderSelectionTest, OverloadedBordersGetNoMoreProbesThanHealthyOnes) {
   EXPECT_NE(send_traffic(300ms), first_request.border);
 }
 
+TEST_F(BorderSelectionTest, OwnStallWithUnreadProbeRepliesIsNoCongestion) {
+  probe_delay = 20ms;
+  for (Duration phase = 0s; phase < BorderMonitor::kTrafficProbeInterval; phase += 10ms) {
+    send_traffic(200ms + phase);
+    current_time += 400ms;
+    advance_time(0s);
+    ASSERT_FALSE(core->get_borders().is_congested()) << format_duration(phase);
+  }
+}
+
+TEST_F(BorderSelectionTest, RepliesThatAreLaterThanAnOwnStallExplainsAreCongestion) {
+  probe_delay = 400ms;
+  for (int stall_count = 0; stall_count < 10; ++stall_count) {
+    send_traffic(10ms);
+    current_time += 120ms;
+  }
+  EXPECT_TRUE(core->get_borders().is_congested());
+}
+
 TEST_F(BorderSelectionTest, UsesDrainedBorderOnlyIfNoOtherForwards) {
   const std::uint32_t border_index = border_replies[first_request.border].border_id.get_value() - 1;
   committed.mutable_config()->mutable_borders(static_cast<int>(border_index))->set_drained(true);

@@ -179,7 +179,7 @@ void BorderMonitor::handle_probe_reply(Ipv4Address source, const tunnel::ProbeRe
     return;
   }
   current_time_ = current_time;
-  if (round_trip > kProbeTimeout) {
+  if (round_trip > kProbeTimeout + (probe_time < stall_end_time_ ? stall_duration_ : 0s)) {
     record_late_reply(border->id);
   }
   border->last_answered_probe_time = probe_time;
@@ -286,7 +286,9 @@ void BorderMonitor::assume_failure(BorderId border_id, MonotonicTime current_tim
   }
 }
 
-void BorderMonitor::handle_stall(MonotonicTime current_time) {
+void BorderMonitor::handle_stall(Duration duration, MonotonicTime current_time) {
+  stall_duration_ = duration;
+  stall_end_time_ = current_time;
   for (Border& border : borders_) {
     if (border.unanswered_since) {
       border.unanswered_since = current_time;

@@ -82,8 +82,9 @@ class BorderMonitor {
   void assume_inherited_relays(MonotonicTime current_time) {
     inherited_relay_end_time_ = current_time + tunnel::PathCheck::kLifetime;
   }
-  /// Restarts the timeouts of unanswered probes, whose replies may be waiting in the socket.
-  void handle_stall(MonotonicTime current_time);
+  /// Restarts the timeouts of unanswered probes, whose replies may be waiting in the socket. The
+  /// `duration` of the stall counts toward no round trip.
+  void handle_stall(Duration duration, MonotonicTime current_time);
 
   void handle_timeout(MonotonicTime current_time);
   MonotonicTime get_next_deadline() const { return next_deadline_; }
@@ -192,6 +193,9 @@ class BorderMonitor {
   MonotonicTime inherited_relay_end_time_ = MonotonicTime::min();
   /// The time of the last call that had one.
   MonotonicTime current_time_;
+  /// The last stall of this process.
+  Duration stall_duration_{};
+  MonotonicTime stall_end_time_ = MonotonicTime::min();
   BorderId last_late_border_;
   MonotonicTime last_late_reply_time_ = MonotonicTime::min();
   MonotonicTime congestion_end_time_ = MonotonicTime::min();
