@@ -79,4 +79,4 @@ wrong cause: in the next full run, the stalls were still 5 to 26%, nearly all of
 
 `test_flood_at_one_address_freezes_no_other_gateway[user-space]` lost 1 of 100 replies at a load average of 120, and passed 6 of 6 alone. The first guess, that the queries
 start before the first limit has emptied the queue, was wrong: none of 216 early queries was lost. With three such tests on four CPUs, 16 of 18 lost 3 to 33 later replies.
-Probably a starved flood pauses, its limit relaxes, and it then overflows the queue again. A pulsed flood would do the same. That is open (N576).
+The second guess, that a paused flood loses its limit, was not the cause either: a border dropped the queries ([N576](../bugs/borders/N576-flood-drops-first-packets.md)).

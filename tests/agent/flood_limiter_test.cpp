@@ -168,6 +168,19 @@ TEST_F(FloodLimiterTest, LimitFollowsAFloodThatChangesItsPort) {
   EXPECT_EQ(sources[1].lost_count, 0);
 }
 
+TEST_F(FloodLimiterTest, PulsedFloodSparesAnotherAddress) {
+  sources = {{{kFloodedAddress, 0}, 20 * kReadRate}, {{kOtherAddress, 0}, 10, true}};
+  run_traffic(2s);
+  for (const Duration pause : {100ms, 700ms, 300ms, 700ms}) {
+    sources[0].packets_per_ms = 0;
+    run_traffic(pause);
+    sources[0].packets_per_ms = 20 * kReadRate;
+    run_traffic(200ms);
+
+    EXPECT_EQ(sources[1].lost_count, 0) << to_milliseconds(pause);
+  }
+}
+
 TEST_F(FloodLimiterTest, LimitEndsWithinASecondOfTheFlood) {
   sources = {{{kFloodedAddress, 0}, 20 * kReadRate}};
   run_traffic(200ms);

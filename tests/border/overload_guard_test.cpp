@@ -74,6 +74,21 @@ TEST_F(OverloadGuardTest, DropsOnlyFirstPacketsOfHeavySendersAndOnlyBehindABackl
   EXPECT_EQ(filter_bytes(bundle), bundle);
 }
 
+TEST_F(OverloadGuardTest, DropsNoFirstPacketBesideAnInboundFlood) {
+  const Bytes query = make_frame(kLightHost, 53);
+  for (int index = 1; index <= 1000; ++index) {
+    current_time += 1ms;
+    counters.inbound_packets.increment(100);
+    guard.record_read({current_time, current_time, /*has_backlog=*/true}, [] { return 0U; });
+    if (index % 50 == 0) {
+      guard.take_sample(current_time);
+    }
+    if (index % 10 == 0) {
+      ASSERT_EQ(filter_bytes(query), query) << index;
+    }
+  }
+}
+
 TEST_F(OverloadGuardTest, LimitsNewFlowsOnlyDuringALastingBacklog) {
   run_worker(150ms, /*has_backlog=*/true);
   EXPECT_EQ(answer, (tunnel::FlowRateLimit{kHeavyHost, 0, /*is_congested=*/true}));

@@ -18,6 +18,8 @@ constexpr std::size_t kMinShareDivisor = 8;
 constexpr double kMaxProbedLoad = 1.0 / 16;
 /// That rate counts as 1% higher after each probe interval, since the reader may have been starved.
 constexpr double kSaturatedRateGrowth = 1.01;
+/// A limit that admits no packet in an interval relaxes by this many steps.
+constexpr unsigned kIdleRelaxingShift = 6;
 
 }  // namespace
 
@@ -76,7 +78,7 @@ void FloodLimiter::update_limits(QueueState queue, MonotonicTime current_time) {
       relax_limits(is_flooded, current_time);
     }
     if (is_flooded) {
-      tighten_limits();
+      tighten_limits(current_time);
       saturated_rate_ =
           static_cast<double>(packet_count_) / to_seconds(current_time - interval_start_time_);
       probe_packet_count_ = 0;
@@ -113,7 +115,7 @@ bool FloodLimiter::is_target_flooded(FloodTarget target) const {
   return 2 * get_undelivered_count(target) * target_loads_.size() >= undelivered_count_;
 }
 
-void FloodLimiter::tighten_limits() {
+void FloodLimiter::tighten_limits(MonotonicTime current_time) {
   for (const auto& [target, load] : target_loads_) {
     if (!is_target_flooded(target) ||
         (limits_.size() == kMaxLimitCount && !limits_.contains(target))) {
@@ -125,6 +127,7 @@ void FloodLimiter::tighten_limits() {
     }
     limited_ports_.emplace(target, limit.port);
     limit.sampling_shift = std::min(limit.sampling_shift + kTighteningShift, kMaxSamplingShift);
+    relax_times_[target] = current_time + kRelaxDelay;
   }
 }
 
@@ -149,11 +152,19 @@ void FloodLimiter::relax_limits(bool is_flooded, MonotonicTime current_time) {
     if (is_flooded && is_target_flooded(target)) {
       continue;
     }
-    if (is_probe_due || get_undelivered_count(target) * limits_.size() <= max_packet_count) {
-      --limit.sampling_shift;
+    const std::size_t packet_count = get_undelivered_count(target);
+    MonotonicTime& relax_time =
+        relax_times_.try_emplace(target, current_time + kRelaxDelay).first->second;
+    if (packet_count * limits_.size() > max_packet_count) {
+      relax_time = current_time + kRelaxDelay;
+      limit.sampling_shift -= is_probe_due ? 1 : 0;
+    } else if (current_time >= relax_time) {
+      limit.sampling_shift -=
+          std::min(limit.sampling_shift, packet_count == 0 ? kIdleRelaxingShift : 1);
     }
   }
   std::erase_if(limits_, [](const auto& entry) { return entry.second.sampling_shift == 0; });
+  std::erase_if(relax_times_, [this](const auto& entry) { return !limits_.contains(entry.first); });
 }
 
 }  // namespace blocknat::agent

@@ -45,12 +45,14 @@ using LimitedPorts = std::set<std::pair<FloodTarget, std::uint16_t>>;
 /// replies.
 ///
 /// A limit starts or tightens after an interval in which the queue did not drain and most packets
-/// reached no VM. It relaxes while the admitted part of the flood hardly queues, and
-/// after each kProbeInterval without a backlog if it is far below the rate that saturated the
+/// reached no VM. It relaxes once the admitted part of the flood has hardly queued for kRelaxDelay,
+/// and after each kProbeInterval without a backlog if it is far below the rate that saturated the
 /// reader.
 class FloodLimiter {
  public:
   static constexpr Duration kInterval = 50ms;
+  /// A flood that resumes within this time still has its limit.
+  static constexpr Duration kRelaxDelay = 750ms;
   /// Packets that arrive in bursts queue at any rate, so only a higher rate shows spare capacity.
   static constexpr Duration kProbeInterval = 1s;
   /// A saturated interval continues until it has this many undelivered, expired or queued
@@ -101,13 +103,15 @@ class FloodLimiter {
   bool is_flood_dominant() const;
   std::size_t get_undelivered_count(FloodTarget target) const;
   bool is_target_flooded(FloodTarget target) const;
-  void tighten_limits();
+  void tighten_limits(MonotonicTime current_time);
   /// Returns true if a probe is due, and twice the admitted floods would not saturate the reader.
   bool take_probe(MonotonicTime current_time);
   /// If `is_flooded`, keeps the limits that tighten_limits will tighten.
   void relax_limits(bool is_flooded, MonotonicTime current_time);
 
   FloodLimits limits_;
+  /// The end of each limit's kRelaxDelay.
+  std::map<FloodTarget, MonotonicTime> relax_times_;
   /// Since the last take_limited_ports.
   LimitedPorts limited_ports_;
   bool has_overflowed_ = false;

@@ -38,7 +38,23 @@ void OverloadGuard::handle_backlog(const congestion::QueueMonitor::Read& read) {
   }
 }
 
+std::uint64_t OverloadGuard::count_packets() const {
+  std::uint64_t packet_count =
+      counters_.outbound_packets.get_value() + counters_.inbound_packets.get_value();
+  for (const SingleWriterCounter& drops : counters_.drops) {
+    packet_count += drops.get_value();
+  }
+  return packet_count;
+}
+
+bool OverloadGuard::would_drops_help() const {
+  return static_cast<double>(first_packet_count_ - previous_totals_.first_packet_count) *
+             congestion::FlowRateController::kMaxPacketsPerFlow >=
+         static_cast<double>(count_packets() - previous_totals_.packet_count);
+}
+
 std::span<std::uint8_t> OverloadGuard::drop_first_packets(std::span<std::uint8_t> datagram) {
+  const bool may_drop = is_dropping_ && would_drops_help();
   std::size_t kept_size = 0;
   std::size_t read_size = 0;
   const auto keep_bytes = [&](std::span<const std::uint8_t> bytes) {
@@ -51,7 +67,7 @@ std::span<std::uint8_t> OverloadGuard::drop_first_packets(std::span<std::uint8_t
   for (tunnel::Frame frame; reader.read_frame(frame); read_size += frame.get_bytes().size()) {
     const std::optional<std::uint64_t> sender = find_first_packet_sender(frame);
     first_packet_count_ += sender ? 1 : 0;
-    if (sender && senders_.record_packet(*sender, read_time_) && is_dropping_) {
+    if (sender && senders_.record_packet(*sender, read_time_) && may_drop) {
       counters_.count_drop(DropReason::FirstPacketOverload);
       monitor_.record_drop(read_time_);
     } else {
@@ -65,17 +81,15 @@ std::span<std::uint8_t> OverloadGuard::drop_first_packets(std::span<std::uint8_t
 void OverloadGuard::take_sample(MonotonicTime current_time) {
   Totals totals{
       .outbound_count = counters_.outbound_packets.get_value(),
+      .packet_count = count_packets(),
       .first_packet_count = first_packet_count_,
       .first_packet_drop_count = counters_.get_drop_count(DropReason::FirstPacketOverload),
       .time = current_time};
-  totals.packet_count = totals.outbound_count + counters_.inbound_packets.get_value();
-  for (const SingleWriterCounter& drops : counters_.drops) {
-    totals.packet_count += drops.get_value();
-  }
   for (const auto reason : {DropReason::Overload, DropReason::Stall, DropReason::QueueOverflow}) {
     totals.overload_drop_count += counters_.get_drop_count(reason);
   }
-  const Totals previous = std::exchange(totals_, totals);
+  previous_totals_ = std::exchange(totals_, totals);
+  const Totals& previous = previous_totals_;
   if (totals.overload_drop_count != previous.overload_drop_count) {
     monitor_.record_drop(current_time);
   }

@@ -57,6 +57,11 @@ class OverloadGuard {
   };
 
   void handle_backlog(const congestion::QueueMonitor::Read& read);
+  /// Includes the dropped ones.
+  std::uint64_t count_packets() const;
+  /// Returns false if the load is bulk traffic or an inbound flood, beside which even a quiet VM
+  /// may have most of the first packets.
+  bool would_drops_help() const;
   std::span<std::uint8_t> drop_first_packets(std::span<std::uint8_t> datagram);
 
   FlowRateLimits& limits_;
@@ -69,7 +74,9 @@ class OverloadGuard {
   bool has_backlog_ = false;
   std::uint64_t first_packet_count_ = 0;
   MonotonicTime read_time_;
+  /// At the last sample, and at the one before it.
   Totals totals_;
+  Totals previous_totals_;
 };
 
 }  // namespace blocknat::border
