@@ -116,7 +116,10 @@ void SocketReader::receive_link_datagrams() {
 void SocketReader::handle_link_slice(std::span<const Datagram> datagrams,
                                      MonotonicTime arrival_time) {
   const MonotonicTime current_time = get_monotonic_time();
-  const Duration delay = current_time - arrival_time;
+  // A limit makes the SYNs cheap, and dropped ones return together, possibly after it has ended.
+  const bool refuses_in_time = core_.get_admission().get_host_limit() &&
+                               link_socket_->get_queue_delay(current_time) <= SynFilter::kMaxDelay;
+  const Duration delay = refuses_in_time ? 0s : current_time - arrival_time;
   if (delay <= SynFilter::kMaxDelay && !core_.get_admission().is_overloaded()) [[likely]] {
     core_.handle_link_datagrams(datagrams, current_time);
     return;

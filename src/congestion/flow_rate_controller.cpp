@@ -102,7 +102,9 @@ void FlowRateController::lower_limit(double fraction, bool is_lasting) {
 void FlowRateController::raise_limit(MonotonicTime current_time) {
   saturated_count_ = 0;
   had_pressure_ = awaits_effect_ = false;
-  if (is_limit_unused() && current_time >= last_pressure_time_ + kReleaseDelay) {
+  if (!is_limit_unused()) {
+    last_use_time_ = current_time;
+  } else if (current_time >= std::max(last_pressure_time_, last_use_time_) + kReleaseDelay) {
     limit_ = 0;
     light_limit_ = kLightFlowRate;
     return;

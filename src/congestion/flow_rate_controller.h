@@ -29,7 +29,8 @@ class FlowRateController {
   /// With more packets for each new flow, the load is bulk traffic or a flood, which refusals would
   /// not relieve.
   static constexpr double kMaxPacketsPerFlow = 64;
-  /// The limit ends after this long without a backlog, once no VM is near it.
+  /// The limit ends after this long without a backlog and without a VM near it, so that it
+  /// outlasts a stall of the senders.
   static constexpr Duration kReleaseDelay = 1s;
 
   void record_sample(const Pressure& pressure, const FlowLoad& load, MonotonicTime current_time);
@@ -58,6 +59,7 @@ class FlowRateController {
   bool had_pressure_ = false;
   bool awaits_effect_ = false;
   MonotonicTime last_pressure_time_;
+  MonotonicTime last_use_time_;
 };
 
 }  // namespace blocknat::congestion

@@ -181,6 +181,16 @@ TEST_F(OverloadModelTest, BriefBacklogsAfterAFloodDoNotKeepItsLimit) {
   EXPECT_FALSE(controller.get_limit());
 }
 
+TEST_F(OverloadModelTest, LimitOutlastsAStallOfTheSenders) {
+  const std::vector<double> rates = make_rates(4 * flow_capacity);
+  run_reader(rates, 3s);
+  for (int index = 0; index < 20; ++index) {
+    run_reader(rates, 1100ms);
+    run_reader(make_rates(0), 800ms);
+    ASSERT_TRUE(controller.get_limit()) << index;
+  }
+}
+
 TEST_F(OverloadModelTest, LimitsManyLightVmsBesideAHeavyOne) {
   flow_capacity = 1000;
   std::vector<double> rates(300, 10);

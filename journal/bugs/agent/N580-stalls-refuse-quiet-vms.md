@@ -15,6 +15,9 @@
   A VM is heavy once it has exceeded that or was refused. SYNs that its agent has dropped count too.
 - A backlog that is not lasting is ignored if the reader was idle for 40% of the time before it, or if no VM is near the limit. An idle reader's limit rises faster.
 - An agent keeps the SYNs of light VMs after any delay while they are at most an eighth of all. An expired queue counts as loss, where it had counted as draining.
+- A limit ends only after no VM was near it for a second. Before, a stall of the senders ended it, and the flood then started anew.
+- An agent with a limit refuses late SYNs, and drops them only if its queue is about to expire. The SYNs of a stall were dropped together and returned together, up to 7 s later,
+  when they overloaded an agent without a limit. At first this change was a loss, because heavy VMs whose SYNs had been dropped still counted as light.
 
-**Tried without a gain**, on throttled agents, 14 to 20 runs each: dropping heavy VMs' SYNs later or never once a limit applies (worse), a first limit of a quarter,
+**Tried without a gain**, on throttled agents, 14 to 20 runs each: a first limit of a quarter,
 and counting the time of a tunnel read toward the delay of the SYNs.
