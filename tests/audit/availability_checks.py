@@ -30,28 +30,35 @@ def is_acknowledged(request, packet):
                                              for first, end in packet.sack_blocks)
 
 
-def remove_last_burst(times):
-    """Returns the sorted `times` without those of the last transmission, which may have several segments."""
-    return [time for time in times if time < times[-1] - MAX_BURST_DURATION]
+def list_times_before_last_burst(packets):
+    """Returns the times of the sorted `packets` before the last transmission, which may have several segments."""
+    times, burst_sequences = [packet.time for packet in packets], set()
+    for packet in reversed(packets):
+        if packet.time < packets[-1].time - MAX_BURST_DURATION or packet.sequence in burst_sequences:
+            break
+        burst_sequences.add(packet.sequence)
+    return times[:len(times) - len(burst_sequences)]
 
 
 def find_unanswered_requests(packets):
     """Yields (start, end) for each run of unanswered requests after the flow's first reply.
 
-    An answered retransmission does not count: the backoff before it is TCP's delay, and not a loss. Nor does a
-    segment that the server acknowledges while an earlier transmission is unanswered.
+    An answered retransmission does not count: the backoff before it is TCP's delay, and not a loss. Nor does the
+    last copy of a segment that the server acknowledges while an earlier transmission is unanswered.
     """
-    requests, is_established = [], False
+    requests, last_copies, is_established = [], {}, False
     for packet in packets:
         if packet.is_outgoing:
             if packet.tag and is_established:
                 requests.append(packet)
+                last_copies[packet.sequence] = packet
         elif not requests or is_answer(packet, requests[0]):
-            if lost_times := remove_last_burst([request.time for request in requests]):
+            if lost_times := list_times_before_last_burst(requests):
                 yield lost_times[0], min(requests[-1].time, lost_times[-1] + REQUEST_INTERVAL)
-            requests, is_established = [], True
+            requests, last_copies, is_established = [], {}, True
         else:
-            requests = [request for request in requests if not is_acknowledged(request, packet)]
+            for request in [request for request in last_copies.values() if is_acknowledged(request, packet)]:
+                requests.remove(last_copies.pop(request.sequence))
     if requests:
         yield requests[0].time, requests[-1].time
 
@@ -63,8 +70,8 @@ def find_undelivered_replies(transmissions, packets):
     for arrival_count, run in itertools.groupby(
             transmissions, lambda packet: bisect.bisect_left(arrival_times, packet.time)):
         # As with requests, the backoff before the transmission that arrived is not a loss.
-        times = [packet.time for packet in run]
-        if lost_times := remove_last_burst(times) if arrival_count < len(arrival_times) else times:
+        has_arrival = arrival_count < len(arrival_times)
+        if lost_times := list_times_before_last_burst(list(run)) if has_arrival else [packet.time for packet in run]:
             yield lost_times[0], lost_times[-1]
 
 

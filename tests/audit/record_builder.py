@@ -136,12 +136,13 @@ class RecordBuilder:
                               sack_blocks=((sequence + 2000, sequence + 3000),) if time > sack_time else ())
         return self.add_delivery(2, 2002, answer_time, "tcp", tag=tag._replace(kind=Kind.REPLY))
 
-    def add_undelivered_replies(self, times, arrival_time=None):
+    def add_undelivered_replies(self, times, arrival_time=None, segment_count=1):
         """Client 1's TCP flow gets pure ACKs throughout. It gets the reply of `times` only at `arrival_time`."""
         if arrival_time:
             self.add_delivery(1, 2001, arrival_time, "tcp", tag=build_tag(Kind.REPLY, port=2001))
-        for time in times:
-            self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1025), "tcp", tag=build_tag(Kind.REPLY, port=2001))
+        for index, time in enumerate(times):
+            self.add_server_packet(time, True, (PUBLIC_ADDRESS, 1025), "tcp", tag=build_tag(Kind.REPLY, port=2001),
+                                   sequence=1000 * (index % segment_count))
         for tenths in range(1001, 1100):
             self.add_delivery(1, 2001, tenths / 10, "tcp", flags=ACK, acknowledgment=10**6)
         next(flow for flow in self.record.flows if flow.port == 2001).end = 110

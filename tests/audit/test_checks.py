@@ -89,7 +89,13 @@ VIOLATIONS = {
     "lost_tail_loss_probe": ("check_flow_survival", lambda builder: builder.add_segments(
         [(100.1, 0), (100.1, 1), (100.1, 2), (102.2, 2), (105.05, 0)])),
     "lost_bursts_of_replies": ("check_flow_survival", lambda builder: builder.add_undelivered_replies(
-        [100.1, 100.1, 102.2, 102.2, 105, 105], arrival_time=105.01)),
+        [100.1, 100.1, 102.2, 102.2, 105, 105], arrival_time=105.01, segment_count=2)),
+    "lost_copy_of_an_acknowledged_segment": ("check_flow_survival", lambda builder: builder.add_segments(
+        [(100.1, 0), (100.1, 1), (100.1, 2), (102.4, 2), (104, 2), (105.05, 0)], sack_time=104)),
+    "lost_copy_just_before_the_answer": ("check_flow_survival", lambda builder: builder.add_segments(
+        [(100.1, 0), (105.02, 0), (105.05, 0)])),
+    "lost_copy_of_a_reply_just_before_its_arrival": ("check_flow_survival", lambda builder: (
+        builder.add_undelivered_replies([100.1, 102.4, 102.43], arrival_time=102.44))),
     "only_acknowledgments_pass": ("check_flow_survival", lambda builder: builder.add_undelivered_replies(
         [100.1, 100.3, 100.7, 101.5, 103.1])),
     "flow_log_loss_before_crash": ("check_flow_log", lambda builder: builder.add_flow(
@@ -281,7 +287,7 @@ PERMITTED_CHANGES = {
     "acknowledged_tail_loss_probe": lambda builder: builder.add_segments(
         [(100.1, 0), (100.1, 1), (100.1, 2), (102.2, 2), (105.05, 0)], sack_time=102.2),
     "backoff_before_a_burst_of_replies": lambda builder: builder.add_undelivered_replies(
-        [100.1, 100.1, 105, 105.001], arrival_time=105.01),
+        [100.1, 100.1, 105, 105.001], arrival_time=105.01, segment_count=2),
     "short_loss_of_reply_data": lambda builder: builder.add_undelivered_replies([100.1, 100.3, 100.7, 101.5]),
     "paused_agent_requests_no_relay": lambda builder: builder.add_paused_loss().add_fault(
         "partition_border_from_host", BORDERS[1], "host-1", "out"),
