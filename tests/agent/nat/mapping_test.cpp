@@ -87,6 +87,19 @@ TEST_F(MappingTest, OnlyAContactedPeerReachesTheSocket) {
   EXPECT_EQ(parse_valid_packet(delivery.packet).destination, (Endpoint{kVmAddress, kSocketPort}));
 }
 
+TEST_F(MappingTest, PacketWithTheKeyOfAMappingIsNotForwarded) {
+  grant_blocks(1);
+  const Endpoint endpoint = send_to_peer(0);
+  const auto make_key_packet = [](Endpoint source, Endpoint destination) {
+    return edit_ipv4_header(make_udp_packet(source, destination),
+                            [](Ipv4Header& ip) { ip.protocol = flow::kMappingProtocol; });
+  };
+
+  EXPECT_FALSE(send_outbound(vm, make_key_packet({kVmAddress, kSocketPort}, {})));
+  EXPECT_FALSE(send_inbound(make_key_packet({}, endpoint), find_lease(endpoint)));
+  EXPECT_EQ(get_counters().parse_failures[ParseStatus::UnsupportedProtocol], 2U);
+}
+
 TEST_F(MappingTest, MappingIsNeitherListedNorLoggedNorLimitedAsAFlow) {
   gateway.flow_log = true;
   gateway.max_flows_per_vm = 1;

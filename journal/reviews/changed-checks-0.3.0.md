@@ -1,0 +1,17 @@
+# Changed checks: release 0.3.0
+
+A model that wrote none of them reviewed the changes of existing tests and checkers in `05f14e14..2f1cfb5a`. It ran the audit's check on planted violations, and only read the others.
+
+| Commit | Check | Change | Verdict |
+| --- | --- | --- | --- |
+| ce426b93 | Audit, `check_flow_survival` | A delivered segment is not lost (N590) | The old check was wrong by P4: it rejected 345 of 651 random records without a violation. **The new one was too wide:** it missed 23 of 849 violations, and 5 of 15 handwritten ones. [N685](../bugs/tests/N685-audit-excuses-lost-copies.md) finds all, and is by this reviewer |
+| f04ac6dc | `test_resolver_gets_a_thousand_source_ports` | Each query has its own ID, and the server skips earlier ones | As strict: each query must arrive and be answered, and the bounds on ports are unchanged |
+| c87881db | `test_cluster_starts_on_the_disks_of_a_release` | Also waits for a read, and compares every resource | Stricter. The timeout is unchanged, and the answer is still compared |
+| 5aecac99 | `DropsTheSynsOfAHeavyVmFirst`, renamed | One light VM's late SYN is now kept | Follows the product. The drop after `kMaxDelay` is still required, with many light VMs |
+| 5aecac99 | `OverloadModelTest` | The model applies the limit of light VMs, and its reads take time | Follows the product, with unchanged assertions. Its quiet VMs now pass more easily, and `LimitsManyLightVmsBesideAHeavyOne` checks the other side |
+| 5aecac99 | `AdmissionControlTest`, `OverloadGuardTest` | Their frames have the new fields | As strict |
+| e4e8b8bb | `ChangeOfThePortDuringATranslationDropsNoPacket` | Also runs with DNS | Stricter |
+| 82b6e4fa, b69640a5 | `test_security_group_drops_the_previous_instances_replies…` | Waits for a ping of a VM behind the router instead of the router | As strict: that is only the precondition |
+| c01d676c | `test_border_allocates_no_large_kernel_map` | Uses a shared helper | As strict: the absence of a map still fails |
+| 2dd612e2, b76ecf0b | `test_api.py`, `test_scoped_roles.py`, `test_upgrade.py` | Cover the new route, filter and key | Stricter |
+| 65fcc02e | `test_flow_log_has_the_flows_of_the_threads…` | Also compares counts | Stricter |
