@@ -63,7 +63,7 @@ class Traffic:
         self.start_capture("internet", "server")
         self.start_capture("router", "router", f"and ip[8] != {FLOOD_TTL}")
         self.start_module("internet", "audit.server")
-        self.cluster.wait_for_listener("internet", SERVER_PORT)
+        self.cluster.wait_for_listener("internet", SERVER_PORT, ["tcp"])  # The server opens this socket last.
         self.start_client("router", CONTROL_CLIENT, 0, 0)
 
     def start_vm(self, vm):
