@@ -1364,6 +1364,17 @@ components:
         mapping: {type: string, enum: [endpoint_dependent, endpoint_independent], default: endpoint_dependent}
         denied_destinations: {$ref: '#/components/schemas/DestinationRules'}
         exempt_destinations: {$ref: '#/components/schemas/DestinationRules'}
+        source_rules:
+          type: array
+          maxItems: 8
+          description: Each reserves some of the addresses for its destinations. Not with address_pool.
+          items:
+            type: object
+            additionalProperties: false
+            required: [addresses, destinations]
+            properties:
+              addresses: {type: array, minItems: 1, items: {type: string}, description: A request may also list prefixes.}
+              destinations: {$ref: '#/components/schemas/DestinationRules', minItems: 1, maxItems: 32}
         tenant_rules:
           type: object
           additionalProperties: false
@@ -1558,6 +1569,15 @@ components:
         leases: {type: integer}
         revoked_leases: {type: integer}
         version: {type: [string, 'null'], description: The node's release. Null until it is heard.}
+    PoolBlocks:
+      type: object
+      required: [total, leased, free, revoked, floors]
+      properties:
+        total: {type: integer}
+        leased: {type: integer}
+        free: {type: integer}
+        revoked: {type: integer}
+        floors: {type: integer}
     GatewayStatus:
       type: object
       required: [vms, hosts, floor_ports_per_vm, oversubscribed, blocks, addresses]
@@ -1577,15 +1597,8 @@ components:
             inbound_bytes: {type: integer}
             outbound_packets: {type: integer}
             inbound_packets: {type: integer}
-        blocks:
-          type: object
-          required: [total, leased, free, revoked, floors]
-          properties:
-            total: {type: integer}
-            leased: {type: integer}
-            free: {type: integer}
-            revoked: {type: integer}
-            floors: {type: integer}
+        blocks: {$ref: '#/components/schemas/PoolBlocks', description: Of the addresses that no source rule reserves.}
+        source_rule_blocks: {type: array, items: {$ref: '#/components/schemas/PoolBlocks'}, description: In the order of source_rules.}
         addresses:
           type: array
           items:

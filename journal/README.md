@@ -30,6 +30,7 @@ The reasons for the design, including what failed. A file describes the system a
 - [DNS and ping during a probation](decisions/verified-flows.md): the agent delivers only a reply with its request's digest.
 - [Zone quorums](decisions/zone-quorums.md): the membership states how many borders a fence may lack, and the witnesses are spread.
 - [Operator policy](decisions/operator-policy.md): restrictions are resources of their own, and a rule has a kind instead of an order.
+- [Source rules](decisions/source-rules.md): each rule is a pool without floors, whose ranges only the agent sees.
 - [Address pools](decisions/address-pools.md): a gateway grows in the entry that would make it short, and borders write BIRD's routes.
 - [Evacuation](decisions/evacuation.md): a VM that leaves a silent host has only its own leases fenced, and takes them over.
 - [Long holds](decisions/long-holds.md): the tuple of a stream that was heard stays reserved, so no loss needs to be noticed.

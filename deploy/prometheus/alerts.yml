@@ -27,7 +27,7 @@ groups:
           summary: At the current rate, gateway {{ $labels.gateway }} runs out of blocks within an hour.
 
       - alert: BlocknatPoolExhausted
-        expr: gateway_reason:blocknat_refusals:rate5m{reason="pool_exhausted"} > 0
+        expr: gateway_reason:blocknat_refusals:rate5m{reason=~"pool_exhausted|source_rule_exhausted"} > 0
         labels: {severity: critical}
         annotations:
           summary: Gateway {{ $labels.gateway }} refuses connections because it has no block left.

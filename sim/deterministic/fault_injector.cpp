@@ -35,6 +35,9 @@ FaultInjector::FaultInjector(World& world, Duration end_time)
       faults_.insert(faults_.end(), 1 + world.random.draw_below(3), fault);
     }
   }
+  if (world.has_source_rules) {
+    faults_.insert(faults_.end(), 1 + faults_.size() / 3, &FaultInjector::change_source_rules);
+  }
   if (world.has_migrations) {
     faults_.insert(faults_.end(), faults_.size(), &FaultInjector::migrate_vm);
   }
@@ -147,6 +150,10 @@ void FaultInjector::change_resources() {
   } else {
     world_.region.change_floor();
   }
+}
+
+void FaultInjector::change_source_rules() {
+  world_.region.change_source_rules();
 }
 
 /// Another fault often hits a step of the move.

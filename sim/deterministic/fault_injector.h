@@ -27,6 +27,7 @@ class FaultInjector {
   void upgrade_agent();
   void change_resources();
   void migrate_vm();
+  void change_source_rules();
   void remove_border();
   void race_reassignment();
   void restart_border_during_fence();

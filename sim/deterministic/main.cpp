@@ -76,6 +76,8 @@ int main(int argument_count, char** arguments) try {
   app.add_flag("--migrations", options.run.has_migrations,
                "Migrate VMs during the faults and after them");
   app.add_flag("--mappings", options.run.has_mappings, "Use endpoint-independent mapping");
+  app.add_flag("--source-rules", options.run.has_source_rules,
+               "Give the gateways source rules, which change during the faults");
   CLI11_PARSE(app, argument_count, arguments);
   std::signal(SIGABRT, print_aborted_seed);
   return run_seeds(options) == 0 ? 0 : 1;

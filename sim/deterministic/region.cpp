@@ -32,6 +32,10 @@ void Region::declare_resources() {
     gateway.set_tcp_transitory_timeout_ms(2000);
     gateway.set_endpoint_independent_mapping(world_.has_mappings);
     draw_floor(gateway);
+    if (world_.has_source_rules) {
+      gateway.add_addresses(Ipv4Address(203, 0, 113, 10 + index).get_value());
+      draw_source_rules(gateway);
+    }
     for (std::uint32_t vm_index = 0; vm_index < kVmsPerGateway; ++vm_index) {
       proto::Vm& vm = *manifest_.add_vms();
       vm.set_name(fmt::format("vm-{}", manifest_.vms_size()));
@@ -131,8 +135,12 @@ void Region::exchange_addresses() {
   world_.trace("the gateways exchange their addresses");
   manifest_.mutable_gateways(0)->mutable_addresses()->Swap(
       manifest_.mutable_gateways(1)->mutable_addresses());
+  manifest_.mutable_gateways(0)->mutable_source_rules()->Swap(
+      manifest_.mutable_gateways(1)->mutable_source_rules());
   for (const proto::Gateway& gateway : manifest_.gateways()) {
-    world_.workload.exempt_address(Ipv4Address(gateway.addresses(0)));
+    for (const std::uint32_t address : gateway.addresses()) {
+      world_.workload.exempt_address(Ipv4Address(address));
+    }
   }
   record_change();
 }
@@ -140,6 +148,12 @@ void Region::exchange_addresses() {
 void Region::change_floor() {
   is_egress_direct_ ^= world_.random.draw_bool(0.1);
   draw_floor(world_.draw_element(*manifest_.mutable_gateways()));
+  record_change();
+}
+
+void Region::change_source_rules() {
+  world_.count_event("changes of source rules");
+  draw_source_rules(world_.draw_element(*manifest_.mutable_gateways()));
   record_change();
 }
 
@@ -225,6 +239,22 @@ void Region::draw_floor(proto::Gateway& gateway) {
                                       ? kLeasedPortsPerAddress / (kVmsPerGateway - 1)
                                       : gateway.block_size();
   gateway.set_min_ports_per_vm(world_.random.draw_below(max_floor));
+}
+
+/// There is one server, so a rule selects a protocol.
+void Region::draw_source_rules(proto::Gateway& gateway) {
+  gateway.clear_source_rules();
+  if (world_.random.draw_bool(0.15)) {
+    return;
+  }
+  static constexpr std::array kProtocols{IpProtocol::Tcp, IpProtocol::Udp, IpProtocol::Icmp};
+  proto::SourceRule& rule = *gateway.add_source_rules();
+  rule.add_addresses(world_.draw_element(gateway.addresses()));
+  proto::DestinationRule& destination = *rule.add_destinations();
+  destination.set_protocol(static_cast<std::uint8_t>(world_.draw_element(kProtocols)));
+  destination.set_last_port(UINT16_MAX);
+  world_.trace("{} reserves {} for protocol {}", gateway.name(),
+               to_string(Ipv4Address(rule.addresses(0))), destination.protocol());
 }
 
 }  // namespace blocknat::deterministic

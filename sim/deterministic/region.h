@@ -40,6 +40,8 @@ class Region {
   void exchange_addresses();
   /// Draws a new floor for a random gateway.
   void change_floor();
+  /// Draws a new source rule, or none, for a random gateway.
+  void change_source_rules();
   /// Sets the UDP and ICMP timeouts of every gateway.
   void set_datagram_timeout(Duration timeout);
   /// Declares every border except `absent_borders`.
@@ -56,6 +58,7 @@ class Region {
   void place_vm(proto::Vm& vm);
   void place_vm(proto::Vm& vm, HostNode& host);
   void draw_floor(proto::Gateway& gateway);
+  void draw_source_rules(proto::Gateway& gateway);
 
   World& world_;
   bool is_egress_direct_ = false;

@@ -12,6 +12,8 @@ struct RunOptions {
   bool prints_trace = false;
   /// VMs have a `guest_id`, and migrate during the faults and after them.
   bool has_migrations = false;
+  /// The gateways have two addresses each, and source rules that change during the faults.
+  bool has_source_rules = false;
   /// Long holds otherwise mask defects of holds and probations.
   bool has_min_stream_reuse_delay = false;
   /// The gateways have `mapping: endpoint_independent`.

@@ -160,8 +160,41 @@ void Workload::record_public_endpoint(std::uint32_t flow_id, Endpoint endpoint) 
     world_.report_violation("broken_flow: flow {} moved from {} to {}", flow.id,
                             to_string(flow.public_endpoint), to_string(endpoint));
   }
+  if (flow.public_endpoint == Endpoint{} && flow.gateway) {
+    check_source_address(flow, endpoint.address);
+  }
   if (std::exchange(flow.public_endpoint, endpoint) != endpoint) {
     flow.lease_id = world_.lease_checker.find_lease(flow.host->get_name(), endpoint);
+  }
+}
+
+std::optional<proto::Gateway> Workload::find_applied_gateway(const Flow& flow) const {
+  if (!flow.host->is_alive()) {
+    return std::nullopt;
+  }
+  const proto::HostConfig& config = flow.host->get_agent().get_view().get_config();
+  const auto vm = std::ranges::find(config.vms(), flow.interface, &proto::Vm::interface);
+  for (const proto::GatewayConfig& gateway : config.gateways()) {
+    if (vm != config.vms().end() && vm->gateway_uid() == gateway.gateway().uid()) {
+      return gateway.gateway();
+    }
+  }
+  return std::nullopt;
+}
+
+void Workload::check_source_address(const Flow& flow, Ipv4Address address) {
+  const std::optional<proto::Gateway> gateway = find_applied_gateway(flow);
+  if (!gateway || gateway->generation() != flow.gateway->generation() ||
+      gateway->source_rules().empty()) {
+    return;
+  }
+  const proto::SourceRule& rule = gateway->source_rules(0);
+  const bool is_match = rule.destinations(0).protocol() == static_cast<std::uint8_t>(flow.protocol);
+  if (is_match != (rule.addresses(0) == address.get_value())) {
+    world_.report_violation("wrong_source: {} flow {} on {} left from {}", to_string(flow.protocol),
+                            flow.id, flow.host->get_name(), to_string(address));
+  } else if (is_match) {
+    world_.count_event("flows from a reserved address");
   }
 }
 
@@ -192,6 +225,9 @@ void Workload::open_flow(const proto::Vm& vm, IpProtocol protocol, Duration life
                     .start_time = world_.scheduler.get_time(),
                     .lifetime = lifetime});
   flows.push_back(&flows_.back());
+  if (world_.has_source_rules) {
+    flows_.back().gateway = find_applied_gateway(flows_.back());
+  }
   continue_flow(flows_.back());
 }
 

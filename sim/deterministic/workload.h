@@ -97,6 +97,8 @@ class Workload {
     LeaseId lease_id;
     /// It was not protected when its guest left a host.
     bool is_exempt = false;
+    /// With source rules: the gateway as the host had it when the flow started.
+    std::optional<proto::Gateway> gateway;
   };
 
   struct Guest {
@@ -111,6 +113,9 @@ class Workload {
   void send_packet(const Flow& flow, std::uint8_t tcp_flags, std::uint32_t sequence);
   void handle_reply(Flow& flow, std::uint8_t tcp_flags);
   void handle_rejection(Flow& flow);
+  std::optional<proto::Gateway> find_applied_gateway(const Flow& flow) const;
+  /// Checks a new flow's `address` against the source rules, unless they have changed meanwhile.
+  void check_source_address(const Flow& flow, Ipv4Address address);
   bool is_declared(const Flow& flow) const;
   bool is_protected(const Flow& flow) const;
   bool has_open_connection(const proto::Vm& vm) const;

@@ -30,6 +30,7 @@ struct World {
       : prints_trace(options.prints_trace),
         has_migrations(options.has_migrations),
         has_mappings(options.has_mappings),
+        has_source_rules(options.has_source_rules),
         random(seed),
         stream_reuse_delay(options.has_min_stream_reuse_delay ? 1s : 15s),
         has_zones(seed % 8 == 7) {}
@@ -65,6 +66,7 @@ struct World {
   bool prints_trace;
   bool has_migrations;
   bool has_mappings;
+  bool has_source_rules;
   RunResult result;
   Random random;
   Duration stream_reuse_delay;

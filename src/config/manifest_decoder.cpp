@@ -145,22 +145,33 @@ void override_gateway_options(const ConfigNode& node, proto::Gateway& gateway) {
 }
 
 /// Adds one address, or every address of a prefix.
-void add_addresses(const ConfigNode& node, proto::Gateway& gateway) {
+void add_addresses(const ConfigNode& node, auto& owner) {
   const Ipv4Prefix prefix = get_value_or_throw(node, parse_ipv4_prefix(node.as_string()));
-  const std::uint64_t total_count = gateway.addresses_size() + prefix.count_addresses();
+  const std::uint64_t total_count = owner.addresses_size() + prefix.count_addresses();
   if (prefix.count_addresses() > 1 && total_count > kMaxAddressesPerGateway) {
     node.throw_error(fmt::format("with {}, {} addresses exceed the limit of {}", to_string(prefix),
                                  total_count, kMaxAddressesPerGateway));
   }
   for (std::uint32_t offset = 0; offset < prefix.count_addresses(); ++offset) {
-    gateway.add_addresses(prefix.address.get_value() + offset);
+    owner.add_addresses(prefix.address.get_value() + offset);
   }
+}
+
+proto::SourceRule decode_source_rule(const ConfigNode& node) {
+  node.check_keys({"addresses", "destinations"});
+  proto::SourceRule rule;
+  for (const ConfigNode& address : node.at("addresses").get_items()) {
+    add_addresses(address, rule);
+  }
+  std::sort(rule.mutable_addresses()->begin(), rule.mutable_addresses()->end());
+  *rule.mutable_destinations() = decode_destination_rules(node, "destinations");
+  return rule;
 }
 
 proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied_name) {
   static const Keys kKeys = add_metadata_keys(
       add_option_keys({"tenant", "addresses", "denied_destinations", "exempt_destinations",
-                       "tenant_rules", "address_pool", "address_count"}));
+                       "tenant_rules", "source_rules", "address_pool", "address_count"}));
   node.check_keys(kKeys);
   proto::Gateway gateway = make_default_gateway();
   decode_metadata(node, implied_name, gateway);
@@ -176,6 +187,9 @@ proto::Gateway decode_gateway(const ConfigNode& node, const std::string& implied
   *gateway.mutable_exempt_destinations() = decode_destination_rules(node, "exempt_destinations");
   if (const ConfigNode* rules = node.find("tenant_rules")) {
     *gateway.mutable_tenant_rules() = decode_tenant_rules(*rules);
+  }
+  for (const ConfigNode& rule : get_optional_items(node, "source_rules")) {
+    *gateway.add_source_rules() = decode_source_rule(rule);
   }
   override_gateway_options(node, gateway);
   check_resource(node, gateway);

@@ -46,6 +46,24 @@ json::object encode_node(proto::ResourceKind kind, const auto& node) {
   return object;
 }
 
+json::array encode_addresses(const auto& owner) {
+  json::array addresses;
+  for (const std::uint32_t address : owner.addresses()) {
+    addresses.emplace_back(to_string(Ipv4Address(address)));
+  }
+  return addresses;
+}
+
+json::array encode_source_rules(const proto::Gateway& gateway) {
+  json::array rules;
+  for (const proto::SourceRule& rule : gateway.source_rules()) {
+    json::object object{{"addresses", encode_addresses(rule)}};
+    encode_destination_rules(rule.destinations(), "destinations", object);
+    rules.emplace_back(std::move(object));
+  }
+  return rules;
+}
+
 json::array encode_list(const auto& resources) {
   json::array list;
   for (const auto& resource : resources) {
@@ -81,10 +99,7 @@ json::object encode_resource(const proto::Host& host) {
 json::object encode_resource(const proto::Gateway& gateway) {
   json::object object = encode_metadata(proto::RESOURCE_KIND_GATEWAY, gateway);
   object["tenant"] = gateway.tenant();
-  json::array& addresses = object["addresses"].emplace_array();
-  for (const std::uint32_t address : gateway.addresses()) {
-    addresses.emplace_back(to_string(Ipv4Address(address)));
-  }
+  object["addresses"] = encode_addresses(gateway);
   encode_address_request(gateway, object);
   for (const GatewayOption& option : kGatewayOptions) {
     const std::uint32_t value = (gateway.*option.get_value)();
@@ -108,6 +123,9 @@ json::object encode_resource(const proto::Gateway& gateway) {
   encode_destination_rules(gateway.exempt_destinations(), "exempt_destinations", object);
   if (gateway.has_tenant_rules()) {
     object["tenant_rules"] = encode_tenant_rules(gateway.tenant_rules());
+  }
+  if (!gateway.source_rules().empty()) {
+    object["source_rules"] = encode_source_rules(gateway);
   }
   return object;
 }

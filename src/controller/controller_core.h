@@ -80,6 +80,9 @@ class ControllerCore : public ControlPlane {
   std::vector<BorderStatus> get_border_statuses() const override;
   bool is_border_silence_confirmed(const std::string& name) const override;
   PoolStatus get_pool_status(GatewayId gateway_id) override;
+  PoolStatus get_rule_pool_status(GatewayId gateway_id, Ipv4Address rule_address) override {
+    return agent_publisher_.get_views().get_pool(gateway_id, rule_address).get_status();
+  }
   VmDistribution get_vm_distribution(GatewayId gateway_id) override {
     return agent_publisher_.get_views().get_pool(gateway_id).get_distribution();
   }

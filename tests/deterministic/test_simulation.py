@@ -14,6 +14,7 @@ PROGRAM = BUILD_DIRECTORY / "bin/deterministic-simulation"
 SEED_COUNT = 1000
 MIGRATION_SEED_COUNT = 200
 MAPPING_SEED_COUNT = 50
+SOURCE_RULE_SEED_COUNT = 100
 JOB_COUNT = min(8, os.cpu_count())
 
 # The check at a grant would end each seed before any tuple is reused.
@@ -97,6 +98,11 @@ MIGRATION_MUTATIONS = {
     "sealed_block": ("freed_sealed_block|misdelivered|early_reuse|early_grant", [
         ("src/agent/migration/migrator.cpp", r"lease\.set_needs_revocation\(.*\);", "")]),
 }
+# Likewise, with --source-rules.
+SOURCE_RULE_MUTATIONS = {
+    "reserved_range": ("wrong_source", [
+        ("src/agent/nat/port_pool.cpp", r"if \(range\.is_reserved\)", "if (false)")]),
+}
 # Another safeguard masks each of these in the simulation. Name: (GoogleTest program, test, edit as above).
 MASKED_MUTATIONS = {
     "released_lease": ("agent_test", "RestartTest.SuccessorNeverUsesIdleLeaseThatPredecessorHasReleased",
@@ -175,6 +181,15 @@ def test_seeds_keep_the_invariants_with_endpoint_independent_mapping(options):
     assert result.returncode == 0, result.stdout + result.stderr
 
 
+@pytest.mark.parametrize("options", [[], ["--migrations", "--mappings"]], ids=["faults", "migrations"])
+def test_seeds_keep_the_invariants_while_source_rules_change(options):
+    result = run_seeds(PROGRAM, "--count", SOURCE_RULE_SEED_COUNT, "--jobs", JOB_COUNT, "--source-rules", *options)
+
+    assert result.returncode == 0, result.stdout + result.stderr
+    for event in ["changes of source rules", "flows from a reserved address"]:
+        assert f"{event}: " in result.stdout
+
+
 def test_seeds_replay_exactly():
     def get_fingerprint(*arguments):
         return re.search(r"fingerprint: (\w+)", run_seeds(PROGRAM, "--count", 20, *arguments).stdout)[1]
@@ -182,14 +197,16 @@ def test_seeds_replay_exactly():
     assert get_fingerprint("--jobs", 4) == get_fingerprint("--jobs", 1, "--trace") != get_fingerprint("--seed", 2)
 
 
-@pytest.mark.parametrize("safeguard", MUTATIONS | MIGRATION_MUTATIONS)
+@pytest.mark.parametrize("safeguard", MUTATIONS | MIGRATION_MUTATIONS | SOURCE_RULE_MUTATIONS)
 def test_removal_of_a_safeguard_is_detected(safeguard, tmp_path):
-    invariants, edits = (MUTATIONS | MIGRATION_MUTATIONS)[safeguard]
+    invariants, edits = (MUTATIONS | MIGRATION_MUTATIONS | SOURCE_RULE_MUTATIONS)[safeguard]
     command = [build_mutant(edits, tmp_path), f"--count={SEED_COUNT}", f"--jobs={JOB_COUNT}"]
     if safeguard in MASKED_BY_LONG_HOLDS:
         command.append("--min-stream-reuse-delay")
     if safeguard in MIGRATION_MUTATIONS:
         command.append("--migrations")
+    if safeguard in SOURCE_RULE_MUTATIONS:
+        command.append("--source-rules")
 
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as mutant:
         detection = next((line for line in mutant.stdout if re.match(rf"seed \d+: ({invariants}):", line)), None)

@@ -206,6 +206,34 @@ TEST_F(OpeningTest, EvictsAnIdleFlowWithoutAReplyOnlyInAShortPool) {
   EXPECT_EQ(agent_->translator.get_counters().live_flow_count, kPortCount);
 }
 
+TEST_P(FlowOpeningTest, EveryBackendLeavesOnlyTheFirstPacketOfASourceRulesFlowToTheDaemon) {
+  constexpr Ipv4Address kReservedAddress(203, 0, 113, 99);
+  constexpr Endpoint kPartner{kServer.address, 8443};
+  const flow::DeniedDestination destination{
+      {0, 0}, kPartner.port, kPartner.port, 0, flow::RuleKind::SourceRule};
+  for (const Backend backend : {Backend::Kernel, Backend::Vhost}) {
+    agent_.emplace(backend,
+                   nat::GatewayConfig{.id = GatewayId(1),
+                                      .denied_destinations = {destination},
+                                      .source_rules = {{{kReservedAddress}, {destination}}}});
+    agent_->translator.add_lease({.id = LeaseId(100),
+                                  .gateway_id = GatewayId(1),
+                                  .address = kReservedAddress,
+                                  .first_port = 1024,
+                                  .vm_ids = {VmId(1)}},
+                                 get_monotonic_time());
+    // A flow's second packet repeats its first.
+    for (std::uint16_t index = 0; index < 40; ++index) {
+      for (const Endpoint server : {kPartner, kServer}) {
+        agent_->send_from_vm(0, make_first_packet(1 + index / 2, server));
+        agent_->run_timers();
+        EXPECT_EQ(agent_->take_sent_packets().at(0).lease_id == LeaseId(100), server == kPartner);
+      }
+    }
+    EXPECT_EQ(agent_->translator.get_counters().outbound_packets, 20U);
+  }
+}
+
 TEST_P(FlowOpeningTest, QueuesAnEventForTheFlowLog) {
   start_agent({.flow_log = true});
   const MonotonicTime start_time = get_monotonic_time();

@@ -20,10 +20,10 @@ void DemandReporter::time_request(const nat::VmDemand& demand, MonotonicTime cur
     grant_latencies_.record_latency(current_time - request.mapped().start_time);
   }
   // A pool under pressure may withhold headroom indefinitely, which is not latency.
-  const bool is_constrained = pool_statuses_.contains(demand.vm_id);
+  const bool is_constrained = pool_statuses_.contains({demand.vm_id, {}});
   const std::uint32_t expected_count =
       is_constrained ? demand.required_block_count : demand.desired_block_count;
-  if (expected_count > demand.leased_block_count && !is_denied(demand.vm_id)) {
+  if (expected_count > demand.leased_block_count && !is_denied(demand)) {
     requests_[demand.vm_id] = {request && !is_granted ? request.mapped().start_time : current_time,
                                demand.leased_block_count};
   }
@@ -32,7 +32,9 @@ void DemandReporter::time_request(const nat::VmDemand& demand, MonotonicTime cur
 bool DemandReporter::collect_demands(MonotonicTime current_time) {
   std::vector<nat::VmDemand> demands = translator_.take_demands();
   for (const nat::VmDemand& demand : demands) {
-    time_request(demand, current_time);
+    if (demand.rule_address == Ipv4Address()) {
+      time_request(demand, current_time);
+    }
   }
   std::erase_if(demands, [](const nat::VmDemand& demand) {
     return demand.desired_block_count <= demand.leased_block_count;
@@ -53,48 +55,63 @@ void DemandReporter::fill_report(proto::AgentReport& report) const {
     reported.set_urgent(demand.is_urgent);
     reported.set_tcp_only(demand.is_tcp_only);
     reported.set_vm_id(demand.vm_id.get_value());
+    reported.set_rule_address(demand.rule_address.get_value());
   }
 }
 
 void DemandReporter::apply_pool_status(const proto::AgentUpdate& update,
                                        const proto::HostConfig& config,
                                        MonotonicTime current_time) {
-  std::map<VmId, nat::PoolStatus> statuses;
-  for (const auto& [vm_id, status] : pool_statuses_) {
-    statuses[vm_id] = {};
+  std::map<PoolKey, nat::PoolStatus> statuses;
+  for (const auto& [key, status] : pool_statuses_) {
+    statuses[key] = {};
   }
+  const auto get_status = [&](std::uint64_t vm_id,
+                              std::uint32_t rule_address = 0) -> nat::PoolStatus& {
+    return statuses[{VmId(vm_id), Ipv4Address(rule_address)}];
+  };
+  const auto apply_limit = [&](const proto::ShareLimit& limit, std::uint32_t rule_address) {
+    nat::PoolStatus& status = get_status(limit.vm_id(), rule_address);
+    status.block_limit = limit.has_max_blocks() ? limit.max_blocks() : nat::kNoBlockLimit;
+    status.light_vm_ports = limit.light_vm_ports();
+  };
   for (const proto::Vm& vm : config.vms()) {
     if (std::ranges::count(update.recalled_gateway_ids(), vm.gateway_uid()) != 0) {
-      statuses[VmId(vm.attachment_id())].is_under_pressure = true;
+      get_status(vm.attachment_id()).is_under_pressure = true;
     }
     if (std::ranges::count(update.probation_gateway_ids(), vm.gateway_uid()) != 0) {
-      statuses[VmId(vm.attachment_id())].lacks_ready_blocks = true;
+      get_status(vm.attachment_id()).lacks_ready_blocks = true;
     }
   }
   for (const proto::ShareLimit& limit : update.share_limits()) {
-    nat::PoolStatus& status = statuses[VmId(limit.vm_id())];
-    status.block_limit = limit.has_max_blocks() ? limit.max_blocks() : nat::kNoBlockLimit;
-    status.light_vm_ports = limit.light_vm_ports();
+    apply_limit(limit, 0);
   }
   for (const std::uint64_t vm_id : update.denied_vm_ids()) {
     requests_.erase(VmId(vm_id));
-    statuses[VmId(vm_id)].is_grant_denied = true;
+    get_status(vm_id).is_grant_denied = true;
   }
-  for (const auto& [vm_id, status] : statuses) {
-    translator_.set_pool_status(vm_id, status, current_time);
+  for (const proto::RulePoolStatus& pool : update.rule_pools()) {
+    get_status(pool.limit().vm_id(), pool.rule_address()) = {
+        .is_grant_denied = pool.is_denied(),
+        .is_under_pressure = pool.is_under_pressure(),
+        .lacks_ready_blocks = pool.lacks_ready_blocks()};
+    apply_limit(pool.limit(), pool.rule_address());
+  }
+  for (const auto& [key, status] : statuses) {
+    translator_.set_pool_status(key.first, status, current_time, key.second);
   }
   std::erase_if(statuses, [](const auto& entry) { return entry.second == nat::PoolStatus{}; });
   pool_statuses_ = std::move(statuses);
 }
 
-bool DemandReporter::is_denied(VmId vm_id) const {
-  const auto entry = pool_statuses_.find(vm_id);
+bool DemandReporter::is_denied(const nat::VmDemand& demand) const {
+  const auto entry = pool_statuses_.find({demand.vm_id, demand.rule_address});
   return entry != pool_statuses_.end() && entry->second.is_grant_denied;
 }
 
 bool DemandReporter::has_grantable_demand() const {
   return std::ranges::any_of(unsatisfied_demands_,
-                             [&](const nat::VmDemand& demand) { return !is_denied(demand.vm_id); });
+                             [&](const nat::VmDemand& demand) { return !is_denied(demand); });
 }
 
 bool DemandReporter::has_urgent_demand() const {

@@ -49,13 +49,16 @@ class DemandReporter {
     std::uint32_t leased_block_count = 0;
   };
 
-  bool is_denied(VmId vm_id) const;
+  /// A VM, and the VmDemand::rule_address of one of its pools.
+  using PoolKey = std::pair<VmId, Ipv4Address>;
+
+  bool is_denied(const nat::VmDemand& demand) const;
   void time_request(const nat::VmDemand& demand, MonotonicTime current_time);
 
   nat::Translator& translator_;
   std::vector<nat::VmDemand> unsatisfied_demands_;
   /// Those that are not the default.
-  std::map<VmId, nat::PoolStatus> pool_statuses_;
+  std::map<PoolKey, nat::PoolStatus> pool_statuses_;
   std::map<VmId, Request> requests_;
   GrantLatencies grant_latencies_;
 };

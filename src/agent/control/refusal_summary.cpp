@@ -17,7 +17,7 @@ constexpr std::array kHostReasons{RefusalReason::ControlPlaneDown, RefusalReason
 void RefusalSummary::record_refusals(GatewayId gateway_id,
                                      const RefusalTimes::TimesByReason& times) {
   for (const auto& [reason, time] : times) {
-    if (reason == RefusalReason::PoolExhausted) {
+    if (reason == RefusalReason::PoolExhausted || reason == RefusalReason::SourceRuleExhausted) {
       MonotonicTime& last_time = exhaustion_times_.try_emplace(gateway_id, time).first->second;
       last_time = std::max(last_time, time);
     } else if (std::ranges::count(kHostReasons, reason) != 0) {

@@ -54,7 +54,8 @@ nat::GatewayConfig to_gateway_config(const proto::GatewayConfig& config,
           .icmp_timeout = gateway.icmp_timeout_ms() * 1ms,
           .flow_log = gateway.flow_log(),
           .has_endpoint_independent_mapping = gateway.endpoint_independent_mapping(),
-          .denied_destinations = build_rule_table(settings.denied_destinations(), gateway)};
+          .denied_destinations = build_rule_table(settings.denied_destinations(), gateway),
+          .source_rules = build_source_rules(gateway)};
 }
 
 }  // namespace

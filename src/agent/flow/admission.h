@@ -32,17 +32,29 @@ constexpr bool can_open_flow(const Context& context) {
   return limits != nullptr && context.time_ns < load_shared(limits->isolation_end_ns);
 }
 
-/// Returns 0 and sets `context.refusal_reason` unless the VM may open the flow in `context.key`.
+enum class Admission : uint8_t {
+  /// `context.refusal_reason` has the cause.
+  Refused,
+  Admitted,
+  /// The VM has source rules. They may have changed since the socket's previous flow opened, so the
+  /// new one must not continue on that tuple.
+  NeedsNewTuple,
+  /// The same, and a source rule has the destination.
+  NeedsReservedAddress,
+};
+
+/// Returns the Admission of the flow in `context.key`.
 BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
   const VmState* const vm = context != nullptr ? find_vm_state(*context) : nullptr;
   if (vm == nullptr) {
-    return 0;
+    return static_cast<int>(Admission::Refused);
   }
+  const RuleMatches rules(vm->denied_destinations, vm->denied_destination_count, context->key);
   if (vm->is_suspended) {
     context->refusal_reason = RefusalReason::VmSuspended;
   } else if (!is_public_unicast(context->key.remote_address)) {
     context->refusal_reason = RefusalReason::ForbiddenDestination;
-  } else if (is_destination_denied(*vm, context->key)) {
+  } else if (rules.refuses_flow()) {
     context->refusal_reason = RefusalReason::DeniedDestination;
   } else if (load_shared(vm->live_count) >= vm->max_live_count) {
     context->refusal_reason = vm->flow_limit_reason;
@@ -55,9 +67,11 @@ BLOCKNAT_FLOW_STEP int admit_flow(Context* context) {
   } else if (!admit_during_overload(*context)) {
     context->refusal_reason = RefusalReason::Overloaded;
   } else {
-    return 1;
+    return static_cast<int>(rules.matches_source_rule() ? Admission::NeedsReservedAddress
+                            : rules.has_source_rules()  ? Admission::NeedsNewTuple
+                                                        : Admission::Admitted);
   }
-  return 0;
+  return static_cast<int>(Admission::Refused);
 }
 
 inline void consume_rate_token(VmState& vm, uint64_t time_ns) {

@@ -30,6 +30,10 @@ class RuleMatches {
            (present_kinds_ & ~matching_kinds_ & to_bit(RuleKind::TenantAllowance)) != 0;
   }
   constexpr bool refuses_flow() const { return has_match(RuleKind::GatewayDenial) || ends_flow(); }
+  constexpr bool has_source_rules() const {
+    return (present_kinds_ & to_bit(RuleKind::SourceRule)) != 0;
+  }
+  constexpr bool matches_source_rule() const { return has_match(RuleKind::SourceRule); }
 
  private:
   static constexpr uint32_t to_bit(RuleKind kind) { return 1U << static_cast<uint8_t>(kind); }

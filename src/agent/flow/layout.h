@@ -214,6 +214,8 @@ enum class RuleKind : uint8_t {
   TenantDenial,
   /// If a VM has such rules, a destination must match one.
   TenantAllowance,
+  /// The agent opens the flow, on a range that is not in the table: see nat/rule_pool.h.
+  SourceRule,
 };
 
 struct DeniedDestination {

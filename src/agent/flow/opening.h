@@ -84,7 +84,8 @@ BLOCKNAT_FLOW_INLINE inline int32_t rate_tuple(const Flow& flow, const VmState& 
   return control.time_ms - get_start_time_ms(flow) <= kMaxExchangeMs ? rating : kUnusable;
 }
 
-/// Stands for the position of a tuple whose record keeps its range from being released.
+/// Stands for the position of a tuple whose range cannot be released meanwhile: it has a record, or
+/// the agent itself is opening the flow.
 inline constexpr uint32_t kUnknownPosition = UINT32_MAX;
 
 inline uint32_t get_port_count(const VmState& vm, IpProtocol protocol) {
@@ -371,6 +372,12 @@ constexpr uint32_t count_dns_servers(uint64_t bits) {
   return __builtin_popcountll(bits & 0x8000'8000'8000'8000);
 }
 
+/// Returns true if the agent should review the VM's table or its limit on flows.
+[[gnu::always_inline]] inline bool exceeds_count_threshold(const VmState& vm) {
+  return load_shared(vm.record_count) > load_shared(vm.record_threshold) ||
+         load_shared(vm.live_count) > load_shared(vm.live_threshold);
+}
+
 /// Tells the agent what the flow that has opened at `index` of its search says about the VM's
 /// needs.
 BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t index, int32_t rating) {
@@ -392,9 +399,8 @@ BLOCKNAT_FLOW_STEP int record_demand(Context* context, uint32_t index, int32_t r
   const bool has_new_demand =
       calls_for_ports && static_cast<int32_t>(add_to_word(*context, vm->demand_count, 1) -
                                               load_shared(vm->demand_threshold)) >= 0;
-  if ((has_new_demand || load_shared(vm->record_count) > load_shared(vm->record_threshold) ||
-       load_shared(vm->live_count) > load_shared(vm->live_threshold)) &&
-      load_shared(vm->has_signal) == 0 && replace_shared(vm->has_signal, 0U, 1U)) {
+  if ((has_new_demand || exceeds_count_threshold(*vm)) && load_shared(vm->has_signal) == 0 &&
+      replace_shared(vm->has_signal, 0U, 1U)) {
     signal_agent(*context);
   }
   return 0;

@@ -234,14 +234,18 @@ inline bool run_search_stage(Context& context, PortSearch& search, bool is_last_
 /// Opens a flow for an outbound packet that track_packet gave NoFlow, and that can_open_flow.
 inline OpenResult open_flow(Context& context, const VmState& vm,
                             bool is_below_destination_limit = false) {
-  if (admit_flow(&context) == 0) {
+  const auto admission = static_cast<Admission>(admit_flow(&context));
+  if (admission == Admission::Refused) {
     return OpenResult::Refused;
+  }
+  if (admission == Admission::NeedsReservedAddress) {
+    return OpenResult::NeedsPort;
   }
   if (!is_below_destination_limit && is_near_destination_limit(context, vm)) {
     return OpenResult::NeedsPort;
   }
   // The peer may have missed the reset. On the same tuple, the SYN clears its connection.
-  if (context.has_reset_predecessor &&
+  if (context.has_reset_predecessor && admission == Admission::Admitted &&
       static_cast<OpenResult>(reuse_record(&context, kUnknownPosition)) == OpenResult::Opened) {
     return OpenResult::Opened;
   }

@@ -34,6 +34,8 @@ enum class RefusalReason : uint8_t {
   StreamHold,
   /// The host reaches no border from which a reply could come.
   NoBorder,
+  /// Like PoolExhausted, for the addresses that a source rule reserves for the destination.
+  SourceRuleExhausted,
   Count,
 };
 

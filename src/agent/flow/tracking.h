@@ -110,7 +110,7 @@ BLOCKNAT_FLOW_INLINE inline TcpVerdict track_segment(Context& context, VmState& 
   // A SYN that may start another connection on this flow counts toward the VM's limits.
   if (PacketDirection == Direction::Outbound && is_initial_syn(segment.flags) &&
       (connection.flags & kHasNewSyn)) {
-    if (admit_flow(&context) == 0) {
+    if (static_cast<Admission>(admit_flow(&context)) != Admission::Admitted) {
       return TcpVerdict::NewConnection;
     }
     consume_rate_token(vm, context.time_ns);

@@ -32,6 +32,16 @@ struct TranslatorOptions {
   Duration min_hold_duration = kMinHoldDuration;
 };
 
+/// New flows to `destinations` use only `addresses`, and no other new flow uses those.
+struct SourceRule {
+  /// The first one identifies the rule's pool.
+  std::vector<Ipv4Address> addresses;
+  /// Of the kind RuleKind::SourceRule. GatewayConfig::denied_destinations has them too.
+  std::vector<flow::DeniedDestination> destinations;
+
+  bool operator==(const SourceRule&) const = default;
+};
+
 /// A gateway's declared settings.
 struct GatewayConfig {
   GatewayId id;
@@ -55,6 +65,7 @@ struct GatewayConfig {
   bool has_endpoint_independent_mapping = false;
   /// At most flow::kMaxDeniedDestinations count.
   std::vector<flow::DeniedDestination> denied_destinations;
+  std::vector<SourceRule> source_rules;
 
   bool operator==(const GatewayConfig&) const = default;
 };

@@ -14,7 +14,7 @@ constexpr std::int32_t kMaxMappingAgeMs = 3'600'000;
 
 bool can_serve_mapping(const OwnedRange* range) {
   return range != nullptr && range->lease->config.state != LeaseState::Withdrawn &&
-         !range->lease->is_in_probation();
+         !range->lease->is_in_probation() && !range->is_reserved;
 }
 
 void MappingSweep::reset_records() {

@@ -38,6 +38,7 @@ class PendingPacketQueue {
   bool is_empty() const { return packets_.empty(); }
   std::uint32_t get_packet_count() const { return static_cast<std::uint32_t>(packets_.size()); }
   std::uint32_t count_port_requests() const;
+  const std::list<PendingPacket>& get_packets() const { return packets_; }
 
  private:
   HostServices& host_;

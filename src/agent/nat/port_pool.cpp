@@ -107,6 +107,7 @@ OwnedRange& PortPool::add_range(const Lease& lease, flow::PortSpan ports) {
   const std::uint64_t lease_id = lease.config.id.get_value();
   OwnedRange& range = ranges_[lease_id] = {.lease = &lease, .ports = ports};
   range.is_open = range.was_open = inherited_leases_.contains(lease_id);
+  range.is_reserved = std::ranges::count(reserved_addresses_, lease.config.address) != 0;
   flow::VmState& state = tables_.get_state();
   if (state.min_range_size == 0 || ports.count < state.min_range_size) {
     state.min_range_size = ports.count;
@@ -129,9 +130,31 @@ std::vector<LeaseId> PortPool::list_lease_ids() const {
   return lease_ids;
 }
 
+void PortPool::set_source_rules(std::span<const SourceRule> rules) {
+  std::vector<Ipv4Address> addresses;
+  for (const SourceRule& rule : rules) {
+    addresses.insert(addresses.end(), rule.addresses.begin(), rule.addresses.end());
+  }
+  if (addresses == reserved_addresses_) {
+    return;
+  }
+  reserved_addresses_ = std::move(addresses);
+  for (auto& [lease_id, range] : ranges_) {
+    range.is_reserved = std::ranges::count(reserved_addresses_, range.lease->config.address) != 0;
+  }
+  invalidate_selection();
+}
+
+bool PortPool::has_closed_range() const {
+  return has_reserved_addresses()
+             ? std::ranges::any_of(ranges_, [](const auto& entry) { return !entry.second.is_open; })
+             : ranges_.size() > open_count_;
+}
+
 void PortPool::detect_ended_probations() {
   const auto ready_count = std::ranges::count_if(ranges_, [](const auto& entry) {
-    return entry.second.lease->is_active() && !entry.second.lease->is_in_probation();
+    return !entry.second.is_reserved && entry.second.lease->is_active() &&
+           !entry.second.lease->is_in_probation();
   });
   is_selection_current_ &= std::cmp_equal(ready_count, active_count_ - probation_count_);
 }
@@ -144,6 +167,9 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   std::vector<OwnedRange*> ranges;
   probation_count_ = missing_port_count_ = 0;
   for (auto& [lease_id, range] : ranges_) {
+    if (range.is_reserved) {
+      continue;
+    }
     if (range.lease->is_active()) {
       ranges.push_back(&range);
       missing_port_count_ += range.lease->config.port_count - range.ports.count;
@@ -159,11 +185,7 @@ bool PortPool::select_ranges(std::uint32_t block_count) {
   });
   floor_lease_count_ = count_floor_leases(ranges, floor_port_count_);
   for (std::size_t index = 0; index < ranges.size(); ++index) {
-    OwnedRange& range = *ranges[index];
-    range.is_open = index < open_count_;
-    range.was_open |= range.is_open;
-    range.is_idle &= !range.is_open;
-    range.sweep_totals.has_stayed_closed &= !range.is_open;
+    ranges[index]->set_open(index < open_count_);
   }
   ranges.resize(open_count_);
   if (!ranges.empty() && std::ranges::none_of(ranges, [&](const OwnedRange* range) {

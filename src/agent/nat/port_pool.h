@@ -16,10 +16,19 @@ struct OwnedRange {
     return static_cast<std::uint16_t>(port - ports.first) < ports.count;
   }
 
+  void set_open(bool should_be_open) {
+    is_open = should_be_open;
+    was_open |= is_open;
+    is_idle &= !is_open;
+    sweep_totals.has_stayed_closed &= !is_open;
+  }
+
   const Lease* lease = nullptr;
   flow::PortSpan ports{};
   /// New flows may use it.
   bool is_open = false;
+  /// A source rule has its address. It is not in the table, and a RulePool opens and closes it.
+  bool is_reserved = false;
   /// It has been open since the VM last checked its use of IP identifications.
   bool was_open = false;
   /// It is closed, and a sweep that began after that found no record on it (S6).
@@ -47,7 +56,8 @@ struct OwnedRange {
   } sweep_totals;
 };
 
-/// The ranges that one VM owns, and the list of open ones in its table.
+/// The ranges that one VM owns, and the list of open ones in its table. The selection and its
+/// counts exclude the reserved ranges.
 class PortPool {
  public:
   using Ranges = boost::unordered_flat_map<std::uint64_t, OwnedRange>;
@@ -73,6 +83,8 @@ class PortPool {
     return entry != inherited_leases_.end() && entry->second;
   }
 
+  void set_source_rules(std::span<const SourceRule> rules);
+  bool has_reserved_addresses() const { return !reserved_addresses_.empty(); }
   /// Call it after a lease's state or probation has changed.
   void invalidate_selection() { is_selection_current_ = false; }
   void set_floor(std::uint32_t port_count) {
@@ -92,7 +104,7 @@ class PortPool {
   std::uint32_t get_floor_lease_count() const { return floor_lease_count_; }
   std::uint32_t get_active_count() const { return active_count_; }
   std::uint32_t get_probation_count() const { return probation_count_; }
-  bool has_closed_range() const { return ranges_.size() > open_count_; }
+  bool has_closed_range() const;
   /// Returns the address of the first open range, or of any other range.
   std::optional<Ipv4Address> find_public_address() const;
 
@@ -103,6 +115,7 @@ class PortPool {
   Ranges ranges_;
   /// The leases that an earlier agent left open, and whether each served UDP and ICMP.
   boost::unordered_flat_map<std::uint64_t, bool> inherited_leases_;
+  std::vector<Ipv4Address> reserved_addresses_;
   /// Where flows open if they can. It changes only when it has no open range.
   Ipv4Address primary_address_;
   std::uint32_t open_count_ = 0;

@@ -11,7 +11,7 @@ std::string_view to_string(RefusalReason reason) {
       "vm_rate_limit",      "flow_table_full",    "forbidden_destination",
       "overloaded",         "block_probation",    "agent_down",
       "vm_suspended",       "denied_destination", "controllers_outdated",
-      "stream_hold",        "no_border"};
+      "stream_hold",        "no_border",          "source_rule_exhausted"};
   static_assert(std::size(kNames) == static_cast<std::size_t>(RefusalReason::Count));
   return kNames[static_cast<std::size_t>(reason)];
 }

@@ -128,9 +128,18 @@ struct VmDemand {
   bool is_urgent = false;
   /// The demand above the floor comes from TCP, which may use a block during its probation.
   bool is_tcp_only = false;
+  /// The first address of the SourceRule whose leases are counted, or 0.0.0.0 for the others.
+  Ipv4Address rule_address;
 
   bool operator==(const VmDemand&) const = default;
 };
+
+/// A demand that the blocks on hand satisfy, before and after, is no news to the control plane.
+inline bool is_demand_news(const VmDemand& previous, const VmDemand& current) {
+  return (current.desired_block_count > current.leased_block_count ||
+          previous.desired_block_count > previous.leased_block_count) &&
+         current != previous;
+}
 
 struct ReleasedLease {
   LeaseId id;

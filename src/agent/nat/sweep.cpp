@@ -91,7 +91,7 @@ void Sweep::start_sweep() {
   start_ms_ = tables_.make_context().get_time_ms();
   result_ = {.start_time = host_.current_time};
   group_count_ = std::min<std::size_t>(tables_.get_current_buckets().size() * 4, kMaxGroupCount);
-  groups_.assign(group_count_, {});
+  groups_.assign(std::size_t{group_count_} * (ports_.has_reserved_addresses() ? 2 : 1), {});
   recount_.start_sweep();
   mappings_.reset_records();
   live_count_errors_.clear();
@@ -125,14 +125,16 @@ void Sweep::start_sweep() {
                                                        const flow::VmState& state,
                                                        bool is_mapping) {
   const bool is_datagram = flow.protocol != IpProtocol::Tcp;
+  std::uint32_t first_group = 0;
   if (range != nullptr) {
+    first_group = range->is_reserved ? group_count_ : 0;
     ++range->sweep_totals.record_count;
     range->sweep_totals.has_datagram_record |= is_datagram;
     range->sweep_totals.used_ports.set(flow.public_port % range->sweep_totals.used_ports.size());
   }
   recount_.count_record(flow);
   const flow::Key key = flow.get_key(flow::Direction::Inbound);
-  GroupCounts& group = groups_[get_group_index(key, state.hash_seed, group_count_)];
+  GroupCounts& group = groups_[first_group + get_group_index(key, state.hash_seed, group_count_)];
   const bool is_busy = is_mapping || flow::rate_tuple(flow, state, start_ms_) == flow::kUnusable;
   if (flow::needs_mapping(state, key) && flow::is_live(flow.control.state)) {
     mappings_.add_flow(flow);
@@ -465,7 +467,11 @@ void Sweep::count_live_flow(const flow::Flow& record) {
 
 void Sweep::find_busiest_destination() {
   std::uint32_t max_count = 0;
-  for (const GroupCounts& group : groups_) {
+  for (const GroupCounts& group : std::span(groups_).subspan(group_count_)) {
+    result_.reserved_tuple_count = std::max(result_.reserved_tuple_count, group.tuple_count);
+    result_.reserved_busy_count = std::max(result_.reserved_busy_count, group.busy_count);
+  }
+  for (const GroupCounts& group : std::span(groups_).first(group_count_)) {
     if (const std::uint32_t count = std::max(group.tuple_count, group.busy_count);
         count > max_count) {
       max_count = count;

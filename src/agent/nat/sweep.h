@@ -17,6 +17,9 @@ struct SweepResult {
   std::uint32_t tuple_count = 0;
   std::uint32_t busy_count = 0;
   bool is_tcp_busiest = false;
+  /// The same counts on the reserved ranges, which the others exclude.
+  std::uint32_t reserved_tuple_count = 0;
+  std::uint32_t reserved_busy_count = 0;
   /// The most tuples toward one destination that are held for another guest.
   std::uint32_t foreign_count = 0;
   /// Records whose hold has ended, and that remain because their peer may be in TIME_WAIT.
@@ -105,6 +108,7 @@ class Sweep {
   std::uint64_t start_ns_ = 0;
   std::uint32_t start_ms_ = 0;
   std::uint32_t group_count_ = 0;
+  /// With source rules, another `group_count_` of them follow for the reserved ranges.
   std::vector<GroupCounts> groups_;
   /// By first endpoint. A lease with a probation of its own is not among them (S11).
   std::map<Endpoint, std::uint64_t> reissued_lease_ids_;

@@ -58,10 +58,14 @@ void Translator::remove_gateway(GatewayId gateway_id, MonotonicTime current_time
   }
 }
 
-void Translator::set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time) {
+void Translator::set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time,
+                                 Ipv4Address rule_address) {
   host_.advance_time(current_time);
-  if (Vm* const vm = vms_.find_vm(vm_id)) {
+  Vm* const vm = vms_.find_vm(vm_id);
+  if (vm != nullptr && rule_address == Ipv4Address()) {
     vm->set_pool_status(status);
+  } else if (vm != nullptr) {
+    vm->set_rule_pool_status(rule_address, status);
   }
 }
 
@@ -166,9 +170,7 @@ std::vector<VmDemand> Translator::take_demands() {
   host_.has_control_update = false;
   std::vector<VmDemand> demands;
   for (const auto& [vm_id, vm] : vms_.get_current_vms()) {
-    if (vm->has_guest() && vm->get_demand().vm_id.is_valid()) {
-      demands.push_back(vm->get_demand());
-    }
+    vm->add_demands(demands);
   }
   return demands;
 }

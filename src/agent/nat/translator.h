@@ -44,7 +44,9 @@ class Translator {
   void set_gateway(const GatewayConfig& config, MonotonicTime current_time);
   /// Removes the gateway's VMs. Their leases are released when their holds have ended.
   void remove_gateway(GatewayId gateway_id, MonotonicTime current_time);
-  void set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time);
+  /// `rule_address` is as in VmDemand.
+  void set_pool_status(VmId vm_id, const PoolStatus& status, MonotonicTime current_time,
+                       Ipv4Address rule_address = {});
   /// Calls `update` for each VM that has a guest.
   void update_limits(const LimitUpdater& update) {
     vms_.visit_all_vms([&](Vm& vm) {

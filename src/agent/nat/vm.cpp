@@ -7,6 +7,7 @@
 
 #include "agent/flow/table.h"
 #include "agent/nat/error_replies.h"
+#include "agent/nat/rule_publisher.h"
 #include "base/lower_limit.h"
 
 namespace blocknat::nat {
@@ -219,6 +220,9 @@ void Vm::set_gateway(const GatewayConfig& shared_config) {
   if (gateway != gateway_) {
     request_sweep();
   }
+  if (gateway.source_rules != gateway_.source_rules) {
+    set_source_rules(gateway.source_rules);
+  }
   gateway_ = gateway;
   flow::VmState& state = get_state();
   state.timeouts = {to_timeout_ms(gateway.tcp_established_timeout),
@@ -237,8 +241,7 @@ void Vm::set_gateway(const GatewayConfig& shared_config) {
   });
   const std::uint32_t rate = gateway.max_connection_rate_per_vm;
   state.connection_interval_ns = rate != 0 ? static_cast<std::uint32_t>(1s / 1ns) / rate : 0;
-  flow::store_shared(state.denied_destination_count,
-                     copy_elements(gateway.denied_destinations, state.denied_destinations));
+  publish_rules(gateway.denied_destinations, state);
   verified_flows_.end_denied_flows();
   update_live_count();
   update_flow_limit();
@@ -279,7 +282,9 @@ void Vm::add_range(const Lease& lease, flow::PortSpan ports) {
   range.sweep_totals.totals = range.credited_totals =
       host_.outages.get_totals(lease.config.address);
   range.credited_totals.outage -= downtime_;
-  planner_.record_grant();
+  if (!range.is_reserved) {
+    planner_.record_grant();
+  }
   is_out_of_ports_ = false;
   update_eviction_flag();
   release_time_ = host_.current_time + kGrantRetention;
@@ -306,7 +311,7 @@ bool Vm::can_release(const Lease& lease) const {
   // A block that is released while the control plane is down could not be replaced. A spare block
   // completes its probation, which spares its next holder.
   return host_.is_control_plane_reachable && host_.current_time >= release_time_ &&
-         (!lease.is_in_probation() || ports_.get_active_count() > get_block_limit());
+         (!lease.is_in_probation() || exceeds_block_limit(lease.config.address));
 }
 
 bool Vm::add_foreign_tuple(LeaseId lease_id, const flow::Key& key) {
@@ -327,7 +332,7 @@ Sweep::Settings Vm::get_sweep_settings() const {
           .guest_epoch = has_guest_ && mode_ != VmMode::Sealed
                              ? std::optional(get_state().guest_epoch)
                              : std::nullopt,
-          .is_prompt = pool_status_.is_under_pressure || pool_status_.block_limit != kNoBlockLimit,
+          .is_prompt = is_any_pool_under_pressure() || pool_status_.block_limit != kNoBlockLimit,
           .evicts_mapped_flows = lacks_port_for_mapping_};
 }
 

@@ -12,6 +12,7 @@
 #include "agent/nat/maintenance_scheduler.h"
 #include "agent/nat/pending_packet_queue.h"
 #include "agent/nat/port_searcher.h"
+#include "agent/nat/rule_pool.h"
 #include "agent/nat/sweep.h"
 #include "agent/nat/table_sizer.h"
 #include "agent/nat/verified_flows.h"
@@ -70,7 +71,11 @@ class alignas(64) Vm final : public flow::FlowListener {
   bool awaits_requested_sweep() const {
     return !is_frozen() && scheduler_.awaits_requested_sweep();
   }
-  const VmDemand& get_demand() const { return demand_; }
+
+  // Source rules (vm_source_rules.cpp).
+  void set_rule_pool_status(Ipv4Address rule_address, const PoolStatus& status);
+  /// Adds the demand for unreserved addresses, and then that of each rule in use.
+  void add_demands(std::vector<VmDemand>& demands) const;
 
   // Long holds (vm_long_holds.cpp).
   bool check_long_hold(const flow::Key& key) override;
@@ -172,6 +177,20 @@ class alignas(64) Vm final : public flow::FlowListener {
   /// destination.
   bool is_held_destination(const ParsedPacket& parsed) const;
 
+  void set_source_rules(const std::vector<SourceRule>& rules);
+  /// Returns the pool of the rule that has the packet's destination, if any.
+  const RulePool* find_rule_pool(const ParsedPacket& parsed) const;
+  RulePool* find_rule_pool(const ParsedPacket& parsed);
+  flow::OpenResult open_reserved_flow(flow::Context& context, RulePool& pool);
+  /// Returns true after a change.
+  bool select_reserved_ranges();
+  /// Counts the packets that wait for a block of `pool`, or for an unreserved one if that is null.
+  std::uint32_t count_port_requests(const RulePool* pool) const;
+  void update_rule_demands();
+  /// Returns true if the VM has more leases than it may keep in the pool of `address`.
+  bool exceeds_block_limit(Ipv4Address address) const;
+  bool is_any_pool_under_pressure() const;
+
   void advance_sweep();
   void evaluate_needs();
   /// See PortUsageSample::unavailable_count.
@@ -244,6 +263,7 @@ class alignas(64) Vm final : public flow::FlowListener {
   PoolStatus pool_status_;
   VmDemand demand_;
   SweepResult sweep_result_;
+  std::vector<RulePool> rule_pools_;
 
   /// The earliest time at which a spare block is released.
   MonotonicTime release_time_;

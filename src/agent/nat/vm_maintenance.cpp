@@ -46,6 +46,9 @@ void Vm::advance_sweep() {
       sweep_.sweep_buckets(kSweptBucketsPerSlice, get_sweep_settings());
   if (result) {
     sweep_result_ = *result;
+    for (RulePool& pool : rule_pools_) {
+      pool.record_sweep(*result);
+    }
     release_swept_epochs(*result);
     verified_flows_.end_expired_flows();
     downtime_ = {};
@@ -61,20 +64,24 @@ void Vm::advance_sweep() {
 void Vm::evaluate_needs() {
   flow::VmState& state = get_state();
   ports_.set_floor(gateway_.min_ports_per_vm);
-  if (ports_.get_probation_count() != 0) {
+  if (ports_.get_probation_count() != 0 ||
+      std::ranges::any_of(rule_pools_, &RulePool::has_probation)) {
     leases_.end_probations(*this);
     ports_.detect_ended_probations();
   }
   // The selection first follows the leases, on which the plan depends.
   bool has_changed = ports_.select_ranges(
       std::min(std::max(demand_.desired_block_count, ports_.get_open_count()), get_open_limit()));
+  has_changed |= select_reserved_ranges();
   if (has_changed && !pending_packets_.is_empty()) {
     process_pending_packets(true);
   }
   update_demand();
+  update_rule_demands();
   resize_table();
   const bool had_changed = std::exchange(
       has_changed, ports_.select_ranges(std::min(demand_.desired_block_count, get_open_limit())));
+  has_changed |= select_reserved_ranges();
   hold_filter_version_ = had_changed || has_changed ? 0 : hold_filter_version_;
   publish_hold_filters();
   update_live_count();
@@ -119,7 +126,7 @@ PortUsageSample Vm::count_port_usage() {
       .identification_count =
           identification_count - std::exchange(sampled_identification_count_, identification_count),
       .dns_server_count = flow::count_dns_servers(dns_server_bits),
-      .pending_count = pending_packets_.count_port_requests(),
+      .pending_count = count_port_requests(nullptr),
       .open_block_count = ports_.get_open_count(),
       .active_block_count = ports_.get_active_count(),
       .probation_block_count = ports_.get_probation_count(),
@@ -144,10 +151,7 @@ void Vm::update_demand() {
   }
   demand.vm_id = config_.id;
   demand.gateway_id = config_.gateway_id;
-  // A demand that the blocks on hand satisfy, before and after, is no news to the control plane.
-  const bool is_unsatisfied = demand.desired_block_count > demand.leased_block_count ||
-                              demand_.desired_block_count > demand_.leased_block_count;
-  host_.has_control_update |= is_unsatisfied && demand != demand_;
+  host_.has_control_update |= is_demand_news(demand_, demand);
   demand_ = demand;
 }
 
@@ -241,13 +245,14 @@ void Vm::schedule_work() {
   if (!sweep_.is_running() && sweep_.get_recount().is_udp_count_outdated()) {
     scheduler_.schedule_sweep();
   }
-  scheduler_.schedule_work({.gateway = gateway_,
-                            .last_sweep = sweep_result_,
-                            .retry_time = pending_packets_.get_retry_time(),
-                            .is_under_pressure = pool_status_.is_under_pressure,
-                            .needs_sweeps = planner_.is_decaying() || sizer_.awaits_retry() ||
-                                            sweep_.get_recount().is_pending() ||
-                                            held_port_count_ != 0});
+  scheduler_.schedule_work(
+      {.gateway = gateway_,
+       .last_sweep = sweep_result_,
+       .retry_time = pending_packets_.get_retry_time(),
+       .is_under_pressure = is_any_pool_under_pressure(),
+       .needs_sweeps = planner_.is_decaying() || sizer_.awaits_retry() ||
+                       sweep_.get_recount().is_pending() || held_port_count_ != 0 ||
+                       std::ranges::any_of(rule_pools_, &RulePool::needs_sweeps)});
 }
 
 }  // namespace blocknat::nat

@@ -131,6 +131,8 @@ flow::OpenResult Vm::open_flow(flow::Context& context, const Packet& packet,
   if (flow::is_near_destination_limit(context, state) &&
       searcher_.is_at_port_limit(context, gateway_.max_ports_per_vm)) {
     context.refusal_reason = RefusalReason::VmPortLimit;
+  } else if (RulePool* const pool = find_rule_pool(parsed)) {
+    return open_reserved_flow(context, *pool);
   } else {
     result = flow::open_flow(context, state, true);
   }

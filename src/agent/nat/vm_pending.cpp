@@ -21,7 +21,9 @@ void Vm::refuse_packet(std::span<const std::uint8_t> packet, const ParsedPacket&
 }
 
 void Vm::queue_packet(const Packet& packet, const ParsedPacket& parsed, bool needs_space) {
-  if (!needs_space) {
+  if (RulePool* const pool = find_rule_pool(parsed); pool != nullptr && !needs_space) {
+    pool->record_shortage(parsed.protocol);
+  } else if (!needs_space) {
     planner_.record_shortage(parsed.protocol, host_.current_time);
   }
   request_evaluation();
@@ -82,6 +84,9 @@ std::optional<RefusalReason> Vm::find_refusal_reason(const PendingPacket& pendin
   const std::uint32_t active_count = ports_.get_active_count();
   if (pending.needs_space || tables_.is_creating()) {
     return std::nullopt;
+  }
+  if (const RulePool* const pool = find_rule_pool(pending.parsed)) {
+    return pool->find_refusal_reason(pending.parsed.protocol, gateway_);
   }
   if (gateway_.max_ports_per_vm != 0 &&
       flow::get_port_count(get_state(), pending.parsed.protocol) >=

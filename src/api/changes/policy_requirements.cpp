@@ -48,6 +48,12 @@ tl::expected<void, proto::ApplyError> check_policy_requirements(const proto::App
         "mapping: endpoint_independent needs the feature endpoint_independent_mapping: upgrade the "
         "nodes that `blocknat status` names");
   }
+  if (!has_feature(enabled_features, Feature::SourceRules) &&
+      std::ranges::any_of(request.gateways(), &proto::Gateway::source_rules_size)) {
+    return reject_request(proto::ApplyError::CONFLICT,
+                          "source_rules need the feature source_rules: upgrade the nodes that "
+                          "`blocknat status` names");
+  }
   if (!has_feature(enabled_features, Feature::OperatorPolicy) && needs_operator_policy(request)) {
     return reject_request(
         proto::ApplyError::CONFLICT,

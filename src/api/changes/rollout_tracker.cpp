@@ -35,6 +35,7 @@ bool affects_every_host(const proto::ApplyRequest& request) {
 /// Rules that `current` has already count too, because the request may repeat one that timed out.
 bool imposes_rules(const proto::Gateway& declared, const proto::Gateway& current) {
   return !declared.denied_destinations().empty() || count_tenant_rules(declared) != 0 ||
+         !declared.source_rules().empty() || !current.source_rules().empty() ||
          !includes_rules(declared.exempt_destinations(), current.exempt_destinations());
 }
 

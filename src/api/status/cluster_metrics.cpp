@@ -106,7 +106,11 @@ void collect_traffic_metrics(ApiContext& context, const proto::Gateway& gateway,
   const UsageCache::RefusalTotals& refusals =
       context.usage_cache.get_gateway_refusals(gateway.uid());
   // Other reasons concern a host, whose agent exports them. rate() needs the initial zeros.
-  for (const char* reason : {"pool_exhausted", "vm_port_limit", "vm_flow_limit", "vm_rate_limit"}) {
+  std::vector reasons{"pool_exhausted", "vm_port_limit", "vm_flow_limit", "vm_rate_limit"};
+  if (!gateway.source_rules().empty()) {
+    reasons.push_back("source_rule_exhausted");
+  }
+  for (const char* reason : reasons) {
     const std::uint64_t count = refusals.contains(reason) ? refusals.at(reason) : 0;
     MetricsWriter::Labels reason_labels = labels;
     reason_labels.push_back({"reason", reason});

@@ -128,10 +128,19 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
   const proto::Gateway& gateway = input.gateway;
   const std::map<std::string, Explanation> explanations{
       {"pool_exhausted", explain_empty_pool(input)},
+      {"source_rule_exhausted",
+       {fmt::format("the addresses that the source_rules of gateway {} reserve for the destination "
+                    "had no block left for this VM",
+                    gateway.name()),
+        fmt::format("See source_rule_blocks in `blocknat describe gateway {}`. Add an address to "
+                    "the rule, or wait for its revoked blocks.",
+                    gateway.name())}},
       {"control_plane_down",
        {"its host needed another block while it could not reach the control plane",
-        "Check `blocknat status`. A higher min_ports_per_vm keeps more ports leased for an "
-        "outage."}},
+        fmt::format(
+            "Check `blocknat status`. A higher min_ports_per_vm keeps more ports leased for an "
+            "outage{}.",
+            gateway.source_rules().empty() ? "" : ", but none for source_rules")}},
       {"grant_timeout",
        {"a requested block did not arrive in time",
         "Check `blocknat status` for a missing leader or a lagging border, and check the "
@@ -165,7 +174,9 @@ Explanation explain_refusal(const DiagnosisInput& input, const std::string& reas
         "Follow the runbook entry for BlocknatHostWithoutBorder."}},
       {"denied_destination", explain_denial(input)},
       {"agent_down",
-       {"they needed a block or a larger flow table while the host's agent was not running",
+       {fmt::format(
+            "they needed {}a block or a larger flow table while the host's agent was not running",
+            gateway.source_rules().empty() ? "" : "an address of the source_rules, "),
         fmt::format("Check that blocknat-agent runs on {}.", input.vm.host())}},
       {"forbidden_destination",
        {"the destination is a private, loopback, link-local or underlay address",

@@ -8,6 +8,7 @@
 #include "api/timestamp.h"
 #include "io/clock.h"
 #include "state/resources/flow_cuts.h"
+#include "state/resources/source_rules.h"
 
 namespace blocknat::api {
 namespace {
@@ -104,6 +105,14 @@ json::object encode_traffic(ApiContext& context, const proto::Gateway& gateway) 
   return traffic;
 }
 
+json::object encode_blocks(const controller::PoolStatus& pool) {
+  return {{"total", pool.total_blocks},
+          {"leased", pool.leased_blocks},
+          {"free", pool.free_blocks},
+          {"revoked", pool.revoked_blocks},
+          {"floors", pool.floor_blocks}};
+}
+
 }  // namespace
 
 json::value encode_release(const std::string& release) {
@@ -194,18 +203,20 @@ json::object encode_status(ApiContext& context, const proto::Gateway& gateway) {
     addresses.emplace_back(
         encode_address(context.control_plane.get_state(), gateway, Ipv4Address(address)));
   }
-  json::object blocks{{"total", pool.total_blocks},
-                      {"leased", pool.leased_blocks},
-                      {"free", pool.free_blocks},
-                      {"revoked", pool.revoked_blocks},
-                      {"floors", pool.floor_blocks}};
   json::object status{{"vms", context.get_resources().get_gateway_vm_uids(gateway.uid()).size()},
                       {"hosts", pool.host_count},
                       {"floor_ports_per_vm", pool.floor_ports_per_vm},
                       {"oversubscribed", pool.is_oversubscribed},
-                      {"blocks", std::move(blocks)},
+                      {"blocks", encode_blocks(pool)},
                       {"traffic", encode_traffic(context, gateway)},
                       {"addresses", std::move(addresses)}};
+  if (!gateway.source_rules().empty()) {
+    json::array& pools = status["source_rule_blocks"].emplace_array();
+    for (const proto::SourceRule& rule : gateway.source_rules()) {
+      pools.emplace_back(encode_blocks(context.control_plane.get_rule_pool_status(
+          GatewayId(gateway.uid()), get_rule_address(rule))));
+    }
+  }
   add_policy_status(context.get_resources(), gateway, status);
   return status;
 }

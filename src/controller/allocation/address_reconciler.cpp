@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "state/permit_rules.h"
+#include "state/resources/source_rules.h"
 
 namespace blocknat::controller {
 namespace {
@@ -48,9 +49,7 @@ void plan_drain_completion(const LeaseMap& leases, const proto::Gateway& gateway
   updated.clear_draining_addresses();
   for (const proto::AddressDrain& drain : gateway.draining_addresses()) {
     if (is_drain_complete(leases, drain, wall_time)) {
-      auto& addresses = *updated.mutable_addresses();
-      addresses.erase(std::remove(addresses.begin(), addresses.end(), drain.address()),
-                      addresses.end());
+      remove_gateway_address(updated, drain.address());
     } else {
       *updated.add_draining_addresses() = drain;
     }

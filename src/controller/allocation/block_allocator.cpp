@@ -204,12 +204,15 @@ std::vector<const HostBlock*> BlockAllocator::list_reissuable_blocks() const {
   if (reissuable_blocks.empty()) {
     reissuable_blocks = list_former_blocks(state_, pool_, host_id_, vm_id_);
   }
+  const auto is_sliced = [](const HostBlock* block) { return !block->vm_id.is_valid(); };
+  if (pool_.is_reserved()) {
+    std::erase_if(reissuable_blocks, is_sliced);
+  }
   // Blocks without a probation go first, and of those the newest.
   std::ranges::sort(reissuable_blocks, std::greater{}, [&](const HostBlock* block) {
     return std::pair(!leases.needs_probation(block->key, pool_.get_block_size()), block->lease_id);
   });
   // The blocks of one grant have the same owners.
-  const auto is_sliced = [](const HostBlock* block) { return !block->vm_id.is_valid(); };
   if (!reissuable_blocks.empty() && is_sliced(reissuable_blocks.front())) {
     return {reissuable_blocks.front()};
   }

@@ -19,7 +19,9 @@ class EntryBuilder {
 
   /// Includes the staged records.
   const ClusterState& get_state() const { return state_; }
-  const Pool& get_pool(GatewayId gateway_id) { return pools_.get_pool(gateway_id); }
+  const Pool& get_pool(GatewayId gateway_id, Ipv4Address rule_address = {}) {
+    return pools_.get_pool(gateway_id, rule_address);
+  }
   std::uint64_t get_pool_build_count() const { return pools_.get_build_count(); }
   std::size_t get_staged_bytes() const { return writer_.get_staged_bytes(); }
 

@@ -4,6 +4,7 @@
 
 #include "state/lease_owners.h"
 #include "state/resources/block_layout.h"
+#include "state/resources/source_rules.h"
 
 namespace blocknat::controller {
 namespace {
@@ -22,8 +23,7 @@ std::uint32_t select_slice_count(const VmDistribution& vms, std::uint32_t total_
 }  // namespace
 
 std::uint32_t count_declared_blocks(const proto::Gateway& gateway) {
-  return (gateway.addresses_size() - gateway.draining_addresses_size()) *
-         (kLeasedPortsPerAddress / gateway.block_size());
+  return count_usable_addresses(gateway) * (kLeasedPortsPerAddress / gateway.block_size());
 }
 
 FloorPlan plan_floors(const proto::Gateway& gateway, const VmDistribution& vms) {

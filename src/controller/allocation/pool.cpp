@@ -4,13 +4,14 @@
 
 namespace blocknat::controller {
 
-Pool::Pool(const proto::Gateway& gateway, const VmPlacement& placement)
-    : block_size_(gateway.block_size()),
+Pool::Pool(const proto::Gateway& gateway, const VmPlacement& placement, Ipv4Address rule_address)
+    : rule_address_(rule_address),
+      block_size_(gateway.block_size()),
       has_draining_address_(!gateway.draining_addresses().empty()) {
   for (const auto& [host_id, vm_ids] : placement) {
     distribution_.update_host(0, vm_ids.size());
   }
-  plan_ = plan_floors(gateway, distribution_);
+  plan_ = make_plan(gateway);
   vms_.reserve(distribution_.get_vm_count());
   hosts_.reserve(distribution_.get_host_count());
   for (const auto& [host_id, vm_ids] : placement) {
@@ -47,7 +48,11 @@ bool Pool::replace_host_vms(const proto::Gateway& gateway, HostId host_id,
   if (!vm_ids.empty()) {
     add_floors(host_id, vm_ids);
   }
-  return plan_floors(gateway, distribution_).has_same_floors(plan_);
+  return make_plan(gateway).has_same_floors(plan_);
+}
+
+FloorPlan Pool::make_plan(const proto::Gateway& gateway) const {
+  return is_reserved() ? FloorPlan{} : plan_floors(gateway, distribution_);
 }
 
 void Pool::add_floors(HostId host_id, std::span<const VmId> vm_ids) {
@@ -184,7 +189,7 @@ std::optional<SharingContext> Pool::find_context(HostId host_id, VmId vm_id) con
   }
   SharingContext context{.pool = status_, .share = vm->second.blocks};
   // Only the newest slice is active: see SlicedLease.
-  context.slice_count = std::min(vm->second.slice_count, 1U);
+  context.slice_count = is_reserved() ? 0 : std::min(vm->second.slice_count, 1U);
   context.fair_excess = compute_fair_excess(status_, excess_histogram_);
   return context;
 }

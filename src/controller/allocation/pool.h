@@ -38,14 +38,15 @@ struct HostShare {
   Share blocks;
 };
 
-/// The inputs of the sharing policy for one gateway.
+/// The inputs of the sharing policy for the unreserved addresses of one gateway, or for the
+/// addresses of one source rule.
 class Pool {
  public:
   /// The attachment IDs of the gateway's VMs on each host.
   using VmPlacement = boost::unordered_flat_map<HostId, std::vector<VmId>>;
 
   Pool() = default;
-  Pool(const proto::Gateway& gateway, const VmPlacement& placement);
+  Pool(const proto::Gateway& gateway, const VmPlacement& placement, Ipv4Address rule_address = {});
 
   /// Adds `block_count` free blocks. Addresses must be added in increasing order.
   void add_address(Ipv4Address address, std::uint32_t block_count);
@@ -59,6 +60,10 @@ class Pool {
   /// Sets Share::claimed_excess of a VM, if the pool has it.
   void set_claim(VmId vm_id, std::uint32_t claimed_excess);
 
+  /// See BlockDemand.rule_address.
+  Ipv4Address get_rule_address() const { return rule_address_; }
+  /// The pool of a source rule has no floors, and uses no slices.
+  bool is_reserved() const { return rule_address_ != Ipv4Address(); }
   const PoolStatus& get_status() const { return status_; }
   const VmDistribution& get_distribution() const { return distribution_; }
   std::uint32_t get_block_size() const { return block_size_; }
@@ -78,6 +83,7 @@ class Pool {
   std::optional<SharingContext> find_context(HostId host_id, VmId vm_id) const;
 
  private:
+  FloorPlan make_plan(const proto::Gateway& gateway) const;
   void add_floors(HostId host_id, std::span<const VmId> vm_ids);
   std::uint32_t count_floor_blocks(const HostShare& host) const;
   /// Returns the blocks that the VMs of `host` need to leave a draining address, beyond its floor.
@@ -91,6 +97,7 @@ class Pool {
   PoolStatus status_;
   VmDistribution distribution_;
   FloorPlan plan_;
+  Ipv4Address rule_address_;
   std::uint32_t block_size_ = 0;
   bool has_draining_address_ = false;
   std::vector<Ipv4Address> addresses_;

@@ -1,5 +1,7 @@
 #include "controller/allocation/pool_index.h"
 
+#include "state/resources/source_rules.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -109,16 +111,22 @@ void count_address_blocks(const LeaseMap& leases, const AddressBlocks& blocks, P
 
 }  // namespace
 
-const Pool& PoolIndex::get_pool(GatewayId gateway_id) {
-  if (const auto iterator = pools_.find(gateway_id); iterator != pools_.end()) {
-    return iterator->second;
+const Pool& PoolIndex::get_pool(GatewayId gateway_id, Ipv4Address rule_address) {
+  auto entry = pools_.find(gateway_id);
+  if (entry == pools_.end()) {
+    const auto* gateway = state_.get_resources().get_gateways().find_by_uid(gateway_id.get_value());
+    if (gateway == nullptr) {
+      return empty_pool_;
+    }
+    entry = pools_.try_emplace(gateway_id).first;
+    entry->second.push_back(build_pool(*gateway, {}));
+    for (const proto::SourceRule& rule : gateway->source_rules()) {
+      entry->second.push_back(build_pool(*gateway, get_rule_address(rule)));
+    }
+    build_count_ += entry->second.size();
   }
-  const auto* gateway = state_.get_resources().get_gateways().find_by_uid(gateway_id.get_value());
-  if (gateway == nullptr) {
-    return empty_pool_;
-  }
-  ++build_count_;
-  return pools_.emplace(gateway_id, build_pool(*gateway)).first->second;
+  const auto pool = std::ranges::find(entry->second, rule_address, &Pool::get_rule_address);
+  return pool != entry->second.end() ? *pool : empty_pool_;
 }
 
 void PoolIndex::apply_changes(const StateChanges& changes) {
@@ -129,10 +137,15 @@ void PoolIndex::apply_changes(const StateChanges& changes) {
     pools_.erase(gateway_id);
   }
   for (const BlockChange& change : changes.blocks) {
-    const auto iterator = pools_.find(change.gateway_id);
-    if (iterator != pools_.end() && iterator->second.contains_address(change.key.address)) {
-      iterator->second.count_blocks(change.host_id, change.owners, change.previous_state, -1);
-      iterator->second.count_blocks(change.host_id, change.owners, change.state, 1);
+    const auto entry = pools_.find(change.gateway_id);
+    if (entry == pools_.end()) {
+      continue;
+    }
+    for (Pool& pool : entry->second) {
+      if (pool.contains_address(change.key.address)) {
+        pool.count_blocks(change.host_id, change.owners, change.previous_state, -1);
+        pool.count_blocks(change.host_id, change.owners, change.state, 1);
+      }
     }
   }
   apply_vm_changes(changes.vms);
@@ -159,10 +172,12 @@ void PoolIndex::apply_vm_changes(std::span<const VmChange> changes) {
       }
     }
   }
-  for (const auto& [key, vm_ids] : changed_vm_ids) {
-    const auto pool = pools_.find(key.first);
-    if (pool != pools_.end() && !update_host(pool->second, key.first, key.second, vm_ids)) {
-      pools_.erase(pool);
+  for (const auto& change : changed_vm_ids) {
+    const auto entry = pools_.find(change.first.first);
+    if (entry != pools_.end() && !std::ranges::all_of(entry->second, [&](Pool& pool) {
+          return update_host(pool, entry->first, change.first.second, change.second);
+        })) {
+      pools_.erase(entry);
     }
   }
 }
@@ -183,7 +198,8 @@ bool PoolIndex::update_host(Pool& pool, GatewayId gateway_id, HostId host_id,
   }
   count_host_blocks(state_.get_leases(), host_id, 1, pool);
   for (const VmId vm_id : vm_ids) {
-    if (const auto claim = claims_.find({gateway_id, vm_id}); claim != claims_.end()) {
+    if (const auto claim = claims_.find({gateway_id, pool.get_rule_address(), vm_id});
+        claim != claims_.end()) {
       pool.set_claim(vm_id, claim->second.claimed_excess);
     }
   }
@@ -192,9 +208,10 @@ bool PoolIndex::update_host(Pool& pool, GatewayId gateway_id, HostId host_id,
 
 void PoolIndex::record_demand(HostId host_id, const proto::BlockDemand& demand,
                               MonotonicTime current_time) {
-  const GatewayId gateway_id(demand.gateway_id());
-  const VmId vm_id(demand.vm_id());
-  const std::optional<SharingContext> context = get_pool(gateway_id).find_context(host_id, vm_id);
+  const ClaimKey key{GatewayId(demand.gateway_id()), Ipv4Address(demand.rule_address()),
+                     VmId(demand.vm_id())};
+  const std::optional<SharingContext> context =
+      get_pool(key.gateway_id, key.rule_address).find_context(host_id, key.vm_id);
   if (!context) {
     return;
   }
@@ -202,9 +219,9 @@ void PoolIndex::record_demand(HostId host_id, const proto::BlockDemand& demand,
   const MonotonicTime end_time = current_time + kClaimDuration;
   if (context->count_leases() < demand.required_blocks() && !can_grant_required_block(*context)) {
     const std::uint32_t claimed_excess = kClaimFactor * std::max(held_excess, 1U);
-    claims_[{gateway_id, vm_id}] = {claimed_excess, held_excess, end_time};
-    set_claim(gateway_id, vm_id, claimed_excess);
-  } else if (const auto claim = claims_.find({gateway_id, vm_id});
+    claims_[key] = {claimed_excess, held_excess, end_time};
+    set_claim(key, claimed_excess);
+  } else if (const auto claim = claims_.find(key);
              claim != claims_.end() && held_excess > claim->second.held_excess) {
     claim->second.held_excess = held_excess;
     claim->second.end_time = end_time;
@@ -216,40 +233,47 @@ std::vector<GatewayId> PoolIndex::expire_claims(MonotonicTime current_time) {
   std::erase_if(claims_, [&](const auto& entry) {
     const auto& [key, claim] = entry;
     if (current_time >= claim.end_time) {
-      set_claim(key.first, key.second, 0);
-      gateway_ids.push_back(key.first);
+      set_claim(key, 0);
+      gateway_ids.push_back(key.gateway_id);
     }
     return current_time >= claim.end_time;
   });
   return gateway_ids;
 }
 
-void PoolIndex::set_claim(GatewayId gateway_id, VmId vm_id, std::uint32_t claimed_excess) {
-  if (const auto pool = pools_.find(gateway_id); pool != pools_.end()) {
-    pool->second.set_claim(vm_id, claimed_excess);
+void PoolIndex::set_claim(const ClaimKey& key, std::uint32_t claimed_excess) {
+  if (const auto entry = pools_.find(key.gateway_id); entry != pools_.end()) {
+    for (Pool& pool : entry->second) {
+      if (pool.get_rule_address() == key.rule_address) {
+        pool.set_claim(key.vm_id, claimed_excess);
+      }
+    }
   }
 }
 
-Pool PoolIndex::build_pool(const proto::Gateway& gateway) const {
+Pool PoolIndex::build_pool(const proto::Gateway& gateway, Ipv4Address rule_address) const {
   const ResourceSet& resources = state_.get_resources();
   const LeaseMap& leases = state_.get_leases();
   Pool::VmPlacement placement;
   for (const proto::Vm* vm : resources.list_vms(resources.get_gateway_vm_uids(gateway.uid()))) {
     placement[HostId(vm->host_uid())].emplace_back(vm->attachment_id());
   }
-  Pool pool(gateway, placement);
+  Pool pool(gateway, placement, rule_address);
   for (const std::uint32_t address : gateway.addresses()) {
     const AddressBlocks* blocks = leases.find_address(Ipv4Address(address));
-    if (blocks == nullptr || state_.get_address_use(blocks->address) != AddressUse::Active) {
+    if (blocks == nullptr || state_.get_address_use(blocks->address) != AddressUse::Active ||
+        find_rule_address(gateway, blocks->address) != rule_address) {
       continue;
     }
     pool.add_address(blocks->address, blocks->blocks.size());
     count_address_blocks(leases, *blocks, pool);
   }
   const GatewayId gateway_id(gateway.uid());
-  for (auto claim = claims_.lower_bound({gateway_id, VmId()});
-       claim != claims_.end() && claim->first.first == gateway_id; ++claim) {
-    pool.set_claim(claim->first.second, claim->second.claimed_excess);
+  for (auto claim = claims_.lower_bound({gateway_id, rule_address, VmId()});
+       claim != claims_.end() && claim->first.gateway_id == gateway_id &&
+       claim->first.rule_address == rule_address;
+       ++claim) {
+    pool.set_claim(claim->first.vm_id, claim->second.claimed_excess);
   }
   return pool;
 }

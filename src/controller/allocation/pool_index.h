@@ -11,7 +11,7 @@ namespace blocknat::controller {
 /// One step of a controller builds about this many pools at most, which takes some milliseconds.
 inline constexpr std::uint64_t kMaxPoolBuildsPerStep = 64;
 
-/// Derives each gateway's Pool from a ClusterState on first use, and keeps it current.
+/// Derives each gateway's pools from a ClusterState on first use, and keeps them current.
 ///
 /// It also keeps the claims, which are not in the log. A VM that is denied a block cannot tell how
 /// many it lacks, so it claims a multiple of those that it has. The fair shares count the claim,
@@ -20,8 +20,8 @@ class PoolIndex {
  public:
   explicit PoolIndex(const ClusterState& state) : state_(state) {}
 
-  /// Returns an empty pool for an undeclared gateway. Valid until the next apply_changes.
-  const Pool& get_pool(GatewayId gateway_id);
+  /// Returns an empty pool for an undeclared gateway or rule. Valid until the next apply_changes.
+  const Pool& get_pool(GatewayId gateway_id, Ipv4Address rule_address = {});
   /// Returns how many pools get_pool has built. Each takes time that grows with its gateway.
   std::uint64_t get_build_count() const { return build_count_; }
   /// Must follow each change of the state. A changed VM costs time that grows only with its host,
@@ -41,16 +41,25 @@ class PoolIndex {
     MonotonicTime end_time;
   };
 
-  void set_claim(GatewayId gateway_id, VmId vm_id, std::uint32_t claimed_excess);
+  struct ClaimKey {
+    GatewayId gateway_id;
+    Ipv4Address rule_address;
+    VmId vm_id;
+
+    auto operator<=>(const ClaimKey&) const = default;
+  };
+
+  void set_claim(const ClaimKey& key, std::uint32_t claimed_excess);
   void apply_vm_changes(std::span<const VmChange> changes);
   /// Returns false if the pool must be built again.
   bool update_host(Pool& pool, GatewayId gateway_id, HostId host_id,
                    std::span<const VmId> changed_vm_ids) const;
-  Pool build_pool(const proto::Gateway& gateway) const;
+  Pool build_pool(const proto::Gateway& gateway, Ipv4Address rule_address) const;
 
   const ClusterState& state_;
-  std::unordered_map<GatewayId, Pool> pools_;
-  std::map<std::pair<GatewayId, VmId>, Claim> claims_;
+  /// The pool of the unreserved addresses, and then that of each source rule.
+  std::unordered_map<GatewayId, std::vector<Pool>> pools_;
+  std::map<ClaimKey, Claim> claims_;
   std::uint64_t build_count_ = 0;
   const Pool empty_pool_;
 };

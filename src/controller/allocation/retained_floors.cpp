@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "controller/allocation/slice_planner.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -16,14 +18,15 @@ std::uint32_t count_missing_ports(const Pool& pool, HostId host_id, VmId vm_id) 
   return floor_ports - std::min(floor_ports, context->share.leased_blocks * pool.get_block_size());
 }
 
-/// Returns the host's leases on draining addresses: first those without a probation, and of those
-/// the newest, whose slices supersede older ones.
+/// Returns the host's leases on draining, unreserved addresses: first those without a probation,
+/// and of those the newest, whose slices supersede older ones.
 std::vector<const HostBlock*> list_draining_blocks(const ClusterState& state, HostId host_id) {
   std::vector<const HostBlock*> blocks;
   const LeaseMap& leases = state.get_leases();
   for (const HostBlock& block : leases.get_host_blocks(host_id)) {
     if (block.state == BlockState::Leased &&
-        state.get_address_use(block.key.address) == AddressUse::Draining) {
+        state.get_address_use(block.key.address) == AddressUse::Draining &&
+        !is_address_reserved(state, block.key.address)) {
       blocks.push_back(&block);
     }
   }

@@ -2,6 +2,8 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "state/resources/source_rules.h"
+
 namespace blocknat::controller {
 namespace {
 
@@ -15,6 +17,11 @@ std::vector<VmId> list_host_vms(const ResourceSet& resources, HostId host_id) {
 
 }  // namespace
 
+bool is_address_reserved(const ClusterState& state, Ipv4Address address) {
+  const proto::Gateway* gateway = state.get_resources().find_address_gateway(address.get_value());
+  return gateway != nullptr && blocknat::is_address_reserved(*gateway, address);
+}
+
 std::vector<SlicedLease> list_sliced_leases(const ClusterState& state, HostId host_id) {
   const LeaseMap& leases = state.get_leases();
   std::vector<SlicedLease> sliced_leases;
@@ -26,7 +33,8 @@ std::vector<SlicedLease> list_sliced_leases(const ClusterState& state, HostId ho
   for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
     const LeaseOwners owners = leases.get_owners(*block);
     if (owners.size() < 2 || block->state != BlockState::Leased ||
-        state.get_address_use(block->key.address) != AddressUse::Active) {
+        state.get_address_use(block->key.address) != AddressUse::Active ||
+        is_address_reserved(state, block->key.address)) {
       continue;
     }
     if (sliced_leases.empty()) {

@@ -19,7 +19,10 @@ struct SlicedLease {
   LeaseOwners current_owners;
 };
 
-/// Returns the host's sliced leases on active addresses, the newest first.
+/// Returns whether a source rule has `address`. A sliced lease on such an address drains.
+bool is_address_reserved(const ClusterState& state, Ipv4Address address);
+
+/// Returns the host's sliced leases on active, unreserved addresses, the newest first.
 std::vector<SlicedLease> list_sliced_leases(const ClusterState& state, HostId host_id);
 
 /// Returns the leases that have the current slices of `vm_id`. All have the same owners.

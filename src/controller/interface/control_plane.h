@@ -158,6 +158,8 @@ class ControlPlane {
   /// running, it hears a majority of the controllers, and none of them hears the border.
   virtual bool is_border_silence_confirmed(const std::string& name) const = 0;
   virtual PoolStatus get_pool_status(GatewayId gateway_id) = 0;
+  /// The same for the addresses of one source rule, which get_pool_status does not count.
+  virtual PoolStatus get_rule_pool_status(GatewayId gateway_id, Ipv4Address rule_address) = 0;
   virtual VmDistribution get_vm_distribution(GatewayId gateway_id) = 0;
 
   /// If `is_current`, get_state() includes every change that any controller had confirmed before

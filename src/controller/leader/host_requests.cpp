@@ -104,8 +104,10 @@ std::uint32_t plan_demand(EntryBuilder& builder, HostId host_id, const proto::Bl
   for (bool may_have_more = true; may_have_more;) {
     proto::LogRecord record;
     const proto::Grant& grant = *record.mutable_grant() =
-        make_allocator(builder.get_state(), builder.get_pool(GatewayId(demand.gateway_id())),
-                       host_id, demand)
+        make_allocator(
+            builder.get_state(),
+            builder.get_pool(GatewayId(demand.gateway_id()), Ipv4Address(demand.rule_address())),
+            host_id, demand)
             .plan_grant(demand, max_count - grant_count, random);
     if (grant.block_keys().empty()) {
       break;
@@ -161,7 +163,8 @@ std::optional<proto::HostRequest> extract_host_request(const ClusterState& revea
       *extract.mutable_long_holds() = report.long_holds();
     }
     for (const proto::BlockDemand* demand : order_demands(revealed_state, host_id, report)) {
-      const Pool& pool = views.get_pool(GatewayId(demand->gateway_id()));
+      const Pool& pool =
+          views.get_pool(GatewayId(demand->gateway_id()), Ipv4Address(demand->rule_address()));
       const BlockAllocator allocator = make_allocator(revealed_state, pool, host_id, *demand);
       if (extract.demands_size() < kMaxDemandsPerRequest &&
           (!extract.released_leases().empty() || allocator.can_grant_toward(*demand))) {

@@ -8,6 +8,7 @@
 #include "controller/allocation/slice_planner.h"
 #include "state/features.h"
 #include "state/host_view.h"
+#include "state/resources/source_rules.h"
 #include "state/resources/vm_policy.h"
 
 namespace blocknat::controller {
@@ -113,7 +114,22 @@ proto::Lease::State get_lease_state(const ClusterState& state, const HostBlock& 
   if (block.state != BlockState::Leased || use == AddressUse::Withdrawn) {
     return proto::Lease::WITHDRAWN;
   }
-  return use == AddressUse::Draining ? proto::Lease::DRAINING : proto::Lease::ACTIVE;
+  return use == AddressUse::Draining ||
+                 (!block.vm_id.is_valid() && is_address_reserved(state, block.key.address))
+             ? proto::Lease::DRAINING
+             : proto::Lease::ACTIVE;
+}
+
+proto::ShareLimit make_share_limit(const Pool& pool, GatewayId gateway_id, VmId vm_id,
+                                   std::optional<std::uint32_t> block_limit) {
+  proto::ShareLimit limit;
+  limit.set_gateway_id(gateway_id.get_value());
+  limit.set_vm_id(vm_id.get_value());
+  limit.set_light_vm_ports(compute_light_excess(pool.get_status()) * pool.get_block_size());
+  if (block_limit) {
+    limit.set_max_blocks(*block_limit);
+  }
+  return limit;
 }
 
 }  // namespace
@@ -202,7 +218,11 @@ void HostViewBuilder::invalidate_move_destinations(const BlockChange& change,
 bool HostViewBuilder::record_demand(HostId host_id, const proto::BlockDemand& demand,
                                     MonotonicTime current_time) {
   const GatewayId gateway_id(demand.gateway_id());
-  if (!is_under_pressure(gateway_id)) {
+  const Ipv4Address rule_address(demand.rule_address());
+  if (rule_address == Ipv4Address()
+          ? !is_under_pressure(gateway_id)
+          : get_pool_pressure(get_pool(gateway_id, rule_address).get_status()) ==
+                PoolPressure::None) {
     return false;
   }
   pools_.record_demand(host_id, demand, current_time);
@@ -340,6 +360,9 @@ const HostViewBuilder::ConfigSummary& HostViewBuilder::get_summary(const proto::
     const proto::Gateway& gateway = *resources.get_gateways().find_by_uid(gateway_id.get_value());
     digest = hash_policy(hash_version(digest, gateway), resources, gateway);
     digest = combine_hashes(digest, get_published_floor(gateway_id));
+    for (const proto::SourceRule& rule : gateway.source_rules()) {
+      summary.source_rules.emplace_back(gateway_id, get_rule_address(rule));
+    }
   }
   summary.digest = digest | 1;
   summary.gateway_ids.assign(gateway_ids.begin(), gateway_ids.end());
@@ -440,6 +463,29 @@ void HostViewBuilder::add_pool_flags(const proto::Host& host, proto::AgentUpdate
       add_share_limit(host_id, gateway_id, vm.second, update);
     }
   }
+  add_rule_pools(host_id, summary, update);
+}
+
+void HostViewBuilder::add_rule_pools(HostId host_id, const ConfigSummary& summary,
+                                     proto::AgentUpdate& update) {
+  for (const auto& [gateway_id, rule_address] : summary.source_rules) {
+    const Pool& pool = get_pool(gateway_id, rule_address);
+    proto::RulePoolStatus status;
+    status.set_is_under_pressure(get_pool_pressure(pool.get_status()) != PoolPressure::None);
+    status.set_lacks_ready_blocks(has_only_probation_blocks(state_.get_leases(), pool));
+    if (status.ByteSizeLong() == 0 && !state_.get_history_loss()) {
+      continue;
+    }
+    status.set_rule_address(rule_address.get_value());
+    for (const auto& vm : std::ranges::equal_range(summary.vms, gateway_id, {},
+                                                   &std::pair<GatewayId, VmId>::first)) {
+      const BlockAllocator allocator(state_, pool, host_id, vm.second);
+      status.set_is_denied(!allocator.can_grant_required_block());
+      *status.mutable_limit() =
+          make_share_limit(pool, gateway_id, vm.second, allocator.find_block_limit());
+      *update.add_rule_pools() = status;
+    }
+  }
 }
 
 void HostViewBuilder::add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
@@ -452,13 +498,7 @@ void HostViewBuilder::add_share_limit(HostId host_id, GatewayId gateway_id, VmId
     update.add_denied_vm_ids(vm_id.get_value());
   }
   if (!state_.get_history_loss() && (is_denied || block_limit)) {
-    proto::ShareLimit& limit = *update.add_share_limits();
-    limit.set_gateway_id(gateway_id.get_value());
-    limit.set_vm_id(vm_id.get_value());
-    limit.set_light_vm_ports(compute_light_excess(pool.get_status()) * pool.get_block_size());
-    if (block_limit) {
-      limit.set_max_blocks(*block_limit);
-    }
+    *update.add_share_limits() = make_share_limit(pool, gateway_id, vm_id, block_limit);
   }
 }
 

@@ -45,13 +45,17 @@ class HostViewBuilder {
   std::uint64_t compute_lease_digest(HostId host_id);
   /// A caller that loops over hosts ends its step once this has grown by kMaxPoolBuildsPerStep.
   std::uint64_t get_pool_build_count() const { return pools_.get_build_count(); }
-  const Pool& get_pool(GatewayId gateway_id) { return pools_.get_pool(gateway_id); }
+  const Pool& get_pool(GatewayId gateway_id, Ipv4Address rule_address = {}) {
+    return pools_.get_pool(gateway_id, rule_address);
+  }
 
  private:
   struct ConfigSummary {
     std::uint64_t digest = 0;
     /// The gateways of the host's VMs, sorted.
     std::vector<GatewayId> gateway_ids;
+    /// Each source rule of those gateways, by its get_rule_address.
+    std::vector<std::pair<GatewayId, Ipv4Address>> source_rules;
     /// The host's VMs, sorted.
     std::vector<std::pair<GatewayId, VmId>> vms;
   };
@@ -73,6 +77,8 @@ class HostViewBuilder {
   /// A pool that is not under pressure denies and limits nobody.
   bool is_under_pressure(GatewayId gateway_id);
   void add_pool_flags(const proto::Host& host, proto::AgentUpdate& update);
+  /// No change of a rule's pool is pushed: the update for the host's next report has it.
+  void add_rule_pools(HostId host_id, const ConfigSummary& summary, proto::AgentUpdate& update);
   void add_share_limit(HostId host_id, GatewayId gateway_id, VmId vm_id,
                        proto::AgentUpdate& update);
   /// Calls `visit` with each block of the host's current incarnation and its state, in lease order.

@@ -6,6 +6,7 @@
 
 #include "base/address.h"
 #include "state/resources/defaults.h"
+#include "state/resources/source_rules.h"
 #include "state/resources/table_overlay.h"
 #include "state/resources/tenant_limits.h"
 #include "state/resources/vm_policy.h"
@@ -268,6 +269,11 @@ class TenantRequestChecker {
     if (!gateway->address_pool().empty()) {
       return reject_resource(ApplyError::FORBIDDEN, *gateway,
                              "has an address_pool, so only an operator may drain its addresses");
+    }
+    if (is_address_reserved(*gateway, Ipv4Address(drain.address()))) {
+      return reject_resource(
+          ApplyError::FORBIDDEN, *gateway,
+          fmt::format("source_rules reserve {}, so only an operator may drain it", address));
     }
     const proto::AddressDrain* current = find_operator_drain(*gateway, drain.address());
     if (current != nullptr &&

@@ -15,6 +15,7 @@
 #include "state/resources/flow_cuts.h"
 #include "state/resources/policy_planner.h"
 #include "state/resources/resource_kind.h"
+#include "state/resources/source_rules.h"
 #include "state/resources/table_overlay.h"
 #include "state/resources/tenant_limits.h"
 #include "state/resources/underlay.h"
@@ -98,6 +99,7 @@ class Planner {
     BLOCKNAT_RETURN_IF_ERROR(stage_vm_suspensions());
     BLOCKNAT_RETURN_IF_ERROR(stage_border_drains());
     BLOCKNAT_RETURN_IF_ERROR(stage_address_drains());
+    BLOCKNAT_RETURN_IF_ERROR(check_source_rules());
     BLOCKNAT_RETURN_IF_ERROR(pools_.stage_changes(request_, last_uids_, rate_address));
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(hosts_, &ResourceSet::get_host_vm_uids));
     BLOCKNAT_RETURN_IF_ERROR(check_unreferenced(gateways_, &ResourceSet::get_gateway_vm_uids));
@@ -315,6 +317,15 @@ class Planner {
         }
       }
       gateways_.stage_write(std::move(gateway));
+    }
+    return {};
+  }
+
+  PlanStatus check_source_rules() const {
+    for (const auto& [name, gateway] : gateways_.get_writes()) {
+      if (const Status status = check_source_rule_drains(gateway); !status) {
+        return reject_resource(ApplyError::CONFLICT, gateway, status.error().message);
+      }
     }
     return {};
   }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "state/resources/source_rules.h"
+
 namespace blocknat {
 
 Status check_rule_count(const proto::Gateway& gateway, int region_rule_count) {
@@ -16,14 +18,15 @@ Status check_rule_count(const proto::Gateway& gateway, int region_rule_count) {
     return make_error("tenant_rules: {} rules exceed the limit of {}", tenant_count,
                       kMaxTenantRules);
   }
+  const int source_count = count_source_rule_destinations(gateway);
   if (region_rule_count + gateway.denied_destinations_size() + gateway.exempt_destinations_size() +
-          tenant_count >
+          tenant_count + source_count >
       kMaxDestinationRules) {
     return make_error(
-        "{} rules of the region, {} denied_destinations, {} exempt_destinations and {} "
-        "tenant_rules "
-        "together exceed the limit of {}",
+        "{} rules of the region, {} denied_destinations, {} exempt_destinations{} and {} "
+        "tenant_rules together exceed the limit of {}",
         region_rule_count, gateway.denied_destinations_size(), gateway.exempt_destinations_size(),
+        source_count != 0 ? fmt::format(", {} destinations of source_rules", source_count) : "",
         tenant_count, kMaxDestinationRules);
   }
   return {};

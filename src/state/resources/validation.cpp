@@ -11,6 +11,7 @@
 #include "state/resources/block_layout.h"
 #include "state/resources/defaults.h"
 #include "state/resources/destination_policy.h"
+#include "state/resources/source_rules.h"
 #include "state/resources/vm_interface.h"
 #include "state/resources/vm_prefixes.h"
 
@@ -178,6 +179,7 @@ Status validate_resource(const proto::Gateway& gateway) {
   BLOCKNAT_RETURN_IF_ERROR(validate_addresses(gateway));
   BLOCKNAT_RETURN_IF_ERROR(validate_address_count(gateway));
   BLOCKNAT_RETURN_IF_ERROR(validate_port_limits(gateway));
+  BLOCKNAT_RETURN_IF_ERROR(validate_source_rules(gateway));
   BLOCKNAT_RETURN_IF_ERROR(check_rule_count(gateway, /*region_rule_count=*/0));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("reuse_delay", gateway.reuse_delay_ms(), 0s, 1h));
   BLOCKNAT_RETURN_IF_ERROR(validate_duration("tcp_established_timeout",

@@ -140,6 +140,7 @@ std::vector<const proto::Vm*> PolicyTargets::list_vms(const ResourceSet& resourc
 bool is_restricted(const ResourceSet& resources, const proto::Vm& vm) {
   return !vm.guest_id().empty() || !resources.get_settings().denied_destinations().empty() ||
          count_tenant_rules(get_gateway(resources, vm)) != 0 ||
+         !get_gateway(resources, vm).source_rules().empty() ||
          !list_vm_limits(resources, vm).empty() ||
          resolve_limits(resources, vm).max_kbit_per_second() != 0;
 }

@@ -96,6 +96,16 @@ def deny_mail(cluster):
     return result.returncode == 0
 
 
+def reserve_address(cluster):
+    """Returns False while a node lacks the feature."""
+    manifest = json.dumps({"gateways": [{
+        "name": "partner", "addresses": ["203.0.113.8/31"],
+        "source_rules": [{"addresses": ["203.0.113.9"], "destinations": [{"ports": 443}]}]}]})
+    result = cluster.run_cli("apply", "-f", "-", "--dry-run", input=manifest, check=False)
+    assert result.returncode == 0 or "source_rules" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
 @pytest.mark.parametrize("order", ["controller-host-border", "controller-border-host"])
 def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_region, tmp_path, order):
     cluster = start_release(start_region, tmp_path)
@@ -114,13 +124,14 @@ def test_loaded_cluster_of_the_previous_release_upgrades_node_by_node(start_regi
             assert not declare_guest_ids(cluster)
             assert not declare_mapping(cluster)
         assert not deny_mail(cluster)
+        assert not reserve_address(cluster)
         UPGRADE_STEPS[node_name.split("-")[0]](cluster, node_name, datagram_flows)
         assert get_program_directory(cluster, node_name) != released_directory.resolve()
         for pair in pairs:
             assert_connected(pair[::-1])
     assert len(pairs) == 5 * len(VM_NAMES) * len(node_names), "a new connection was refused"
 
-    wait_until(lambda: declare_guest_ids(cluster) and deny_mail(cluster))
+    wait_until(lambda: declare_guest_ids(cluster) and deny_mail(cluster) and reserve_address(cluster))
     wait_until(lambda: declare_mapping(cluster))
     for pair in pairs:
         assert_connected(pair[::-1])
