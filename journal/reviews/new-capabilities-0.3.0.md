@@ -18,7 +18,6 @@ In the fault runs, guests kept TCP and UDP flows, opened new ones, and captured 
 | Upgrade from 0.2.0 | One node at a time under light traffic, and then zones, a rule and migrations | Nothing |
 
 N554, and N547 before Linux 6.6, are now documented limits. A tester repeated the case of each other ID after its fix. The fix of the border's 200 ms has an inferred cause.
-`diagnose vm` still reports the source's `interface_not_attached` between an announced switch and `vm migrate`.
 
 ## Second pass
 
@@ -32,6 +31,31 @@ Another model tried these, mostly with the unpacked Debian packages.
 | DNS names | Names with several addresses or none, a dead controller, `join`, a renewal | Nothing. `join --server NAME` writes addresses to the context. |
 | Usage (N542) | Offloaded UDP and TCP in both directions, with and without the fast path | Nothing. The UDP counts were exact. |
 | The CNI filter (N547) | Raw frames on `bridge` and `ptp`, with a suspended or deleted VM and a dead agent; 256 internal prefixes; the earlier chains | Nothing. The machine refused `bridge`'s VLANs and IPv6. |
+
+## Third pass
+
+A third model tried these on two CPUs, mostly once each. It also ran [the scripts of the known bugs](../measurements/reproducers.md).
+
+| Subject | Tried | Found |
+| --- | --- | --- |
+| A newcomer | `scripts/demo` in a clone of a `file://` URL, with the Debian packages already installed; a cluster and a scenario from the unpacked packages; 78 variants of manifests | Nothing. No variant was misread. |
+| Release 0.2.0's manual | Its manifests, commands, options, metrics, alerts and API schema; 111 of its own tests of the CLI, the API and the libvirt hook, with the new programs | The changelog did not say to copy the hook again. 110 tests passed, and one could not build 0.1.0. |
+| OVN, after N577 | Conntrack replies, DNS and the service monitor's address, with a load balancer | **N650: a neighbor sent through another VM's NAT.** After the fix only its documented case remained. |
+| Mapping | Hairpins, filtering, limits, long holds on 439 mapped ports; migrations, reloads, crashes and drains on three paths | N651: a reload after a migration erased one block's mappings. A mapping on a draining block gets no new flow during a migration. |
+| Source rules | 64,000 new flows through changes of the rules, migrations, reloads, crashes and drains, on three paths and with mappings; long holds; bad input | No wrong address. A reload that paused for 1.4 s refused the partner's flows as `agent_down`. |
+| Flow log | Plain, offloaded, fragmented and DNS datagrams through migrations, reloads and a suspension, on three paths | Nothing. Every count equaled the endpoints'. |
+| `lookup ADDRESS`, `flows --destination` | Migration, slices, deleted VMs, roles, bad input | A period that begins after a gateway's deletion shows no tenant for its remaining leases. |
+| Overload | Bursts of 30 connections beside a flood, with reloads and migrations; a vhost-user guest that overloads a border | No quiet connection was refused. `blocknat_agent_flow_rate_limit` omits the limit for a VM's own queue. |
+| No border | vhost-user and TAP guests, with a reload and a migration | Both are refused alike. For 1 to 3 s after a reload or another VM's migration, connections time out instead. |
+| Combinations | Migrations into and out of a zone as it is cut off, with slices; a restore with long holds during a zone's loss; the cases of N571, N573 and N574 | Nothing. The exact triggers of N572 and N575 were not reached. |
+
+Three earlier observations:
+
+- **`host migrate` lost a new DNS and a new UDP request.** Of 17,260 requests in 48 moves, unannounced moves lost those that the guest sent on the destination before it knew the move.
+  An announced move loses a datagram in flight at the switch, and others as `lease_mismatch` if its [transfer outlasts the 40 ms wait](../decisions/migration.md#open). The manual now says so.
+- **`diagnose vm` reported the source's `interface_not_attached`** after an announced switch. That is fixed.
+- **A returning border served its old map for 150 ms.** That was not reproduced after a fence. The border was cut off, paused or killed while a fence skipped it, and got about 200 replies a second for the revoked lease.
+  It sent none to the old host, neither after the fence nor while the partition healed four times. By the rules, a border that misses a fence has no permit, so a lagging map can hold only leases that are not yet fenced, or that their host has released.
 
 ## Earlier checks
 
