@@ -330,6 +330,30 @@ TEST_F(SharedBlockMigrationTest, MappedSocketOpensNoFlowOnTheSlice) {
   EXPECT_EQ(open_moved_flow(3478), endpoint);
 }
 
+TEST_F(SharedBlockMigrationTest, MappedSocketLeavesTheSliceWithItsLastFlow) {
+  share_block();
+  open_mapped_flow();
+  open_flow();
+  announce_move();
+  switch_guest();
+  declare_move();
+  destination.add_lease(2);
+  destination.committed.mutable_leases(0)->set_vm_ids(0, kMovedVmId.get_value());
+  destination.commit();
+  run_for(100ms);
+
+  // Like a node of a distributed hash table, the socket keeps contacting new peers.
+  std::uint16_t server_port = 4000;
+  for (Duration elapsed{}; elapsed < 2 * kTupleLifetime; elapsed += 1s) {
+    open_moved_flow(server_port++);
+    send_relayed_request(5000);  // This DNS flow keeps the slice in use.
+    run_for(1s);
+  }
+
+  ASSERT_TRUE(get_move_report().needs_shared_blocks());
+  EXPECT_EQ(open_moved_flow(3000), open_moved_flow(3001));
+}
+
 TEST_F(SharedBlockMigrationTest, DestinationCannotSendFromTheNeighborsPorts) {
   const TunneledPacket neighbor_request = share_block();
   open_flow();

@@ -17,7 +17,12 @@ bool can_serve_mapping(const OwnedRange* range) {
          !range->lease->is_in_probation() && !range->is_reserved;
 }
 
+bool can_open_mapped_flow(const OwnedRange& range) {
+  return range.lease->is_active() || !range.lease->is_borrowed();
+}
+
 void MappingSweep::reset_records() {
+  closed_lease_ids_ = decltype(closed_lease_ids_)();
   mapping_slots_ = std::vector<flow::Slot>();
   flow_digests_ = decltype(flow_digests_)();
   positions_ = decltype(positions_)();
@@ -29,6 +34,13 @@ bool MappingSweep::is_mapping_valid(const flow::Flow& mapping, const OwnedRange*
   return state.has_mappings && !state.is_suspended &&
          flow::is_current_flow(mapping.control, state) &&
          flow::owns_address(state, mapping.private_address) && can_serve_mapping(range);
+}
+
+void MappingSweep::add_mapping(flow::Slot slot, const OwnedRange& range) {
+  mapping_slots_.push_back(slot);
+  if (!can_open_mapped_flow(range)) {
+    closed_lease_ids_.insert(range.lease->config.id.get_value());
+  }
 }
 
 void MappingSweep::add_flow_digest(std::uint64_t digest) {
@@ -70,7 +82,10 @@ bool MappingSweep::sweep_mapping(flow::Context& context, std::uint32_t start_ms)
   const std::int32_t min_lifetime_ms =
       std::min(tables_.get_state().timeouts.udp_ms, flow::kMinEvictionAgeMs);
   const std::int32_t age_ms = control.get_age_ms(start_ms);
-  if (age_ms >= min_lifetime_ms && !flow_digests_.contains(compute_endpoint_digest(context.flow))) {
+  // A flow that gets another port also refreshes the mapping.
+  const bool may_have_new_flow =
+      age_ms < min_lifetime_ms && !closed_lease_ids_.contains(context.flow.lease_id);
+  if (!may_have_new_flow && !flow_digests_.contains(compute_endpoint_digest(context.flow))) {
     return !FlowTables::erase_flow(context, context.slot);
   }
   if (age_ms > kMaxMappingAgeMs) {

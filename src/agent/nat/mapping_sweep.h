@@ -20,7 +20,7 @@ class MappingSweep {
   void reset_records();
   /// Returns false if the mapping's record must be removed whatever flows it has.
   bool is_mapping_valid(const flow::Flow& mapping, const OwnedRange* range) const;
-  void add_mapping(flow::Slot slot) { mapping_slots_.push_back(slot); }
+  void add_mapping(flow::Slot slot, const OwnedRange& range);
   /// Call it for each live flow that needs a mapping.
   void add_flow(const flow::Flow& flow) { add_flow_digest(compute_endpoint_digest(flow)); }
   /// Once all records are added, examines up to `max_count` mappings, for a sweep that began at
@@ -41,6 +41,8 @@ class MappingSweep {
 
   const FlowTables& tables_;
   std::vector<flow::Slot> mapping_slots_;
+  /// The lease IDs of the mappings that get no new flow.
+  boost::unordered_flat_set<std::uint64_t> closed_lease_ids_;
   /// Hashes of the private and public endpoints of the live flows. A collision keeps a mapping.
   boost::unordered_flat_set<std::uint64_t> flow_digests_;
   /// Of the open ranges, by lease ID.
@@ -50,5 +52,7 @@ class MappingSweep {
 
 /// Returns true if a mapping may remain on `range`, which need not be open.
 bool can_serve_mapping(const OwnedRange* range);
+/// Returns false if a mapping on `range` gets no new flow: a draining alias gets none (S13).
+bool can_open_mapped_flow(const OwnedRange& range);
 
 }  // namespace blocknat::nat

@@ -297,7 +297,7 @@ bool Sweep::sweep_mapping(flow::Context& context, OwnedRange* range) {
   // It counts even if it proves unused, so a flow that it got behind the sweep keeps the range
   // (S6).
   count_record(context.flow, range, tables_.get_state(), /*is_mapping=*/true);
-  mappings_.add_mapping(context.slot);
+  mappings_.add_mapping(context.slot, *range);
   return true;
 }
 

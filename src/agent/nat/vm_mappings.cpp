@@ -43,8 +43,7 @@ flow::OpenResult Vm::open_mapped_flow(flow::Context& context, const ParsedPacket
     FlowTables::erase_flow(context, context.slot);
     return OpenResult::Contended;
   }
-  // A draining alias gets no new flow (S13).
-  if (range->lease->is_active() || !range->lease->is_borrowed()) {
+  if (can_open_mapped_flow(*range)) {
     if (const std::optional<OpenResult> mapped_result = try_mapped_port(context, get_state())) {
       return *mapped_result;
     }
