@@ -1,6 +1,6 @@
 # Changed checks: release 0.3.0
 
-A model that wrote none of them reviewed the changes of existing tests and checkers in `05f14e14..2f1cfb5a`. It ran the audit's check on planted violations, and only read the others.
+A model that wrote none of them reviewed the changes of existing tests and checkers in `05f14e14..b4aaff67`. It ran the audit's check on planted violations, and only read the others.
 
 | Commit | Check | Change | Verdict |
 | --- | --- | --- | --- |
@@ -13,5 +13,6 @@ A model that wrote none of them reviewed the changes of existing tests and check
 | e4e8b8bb | `ChangeOfThePortDuringATranslationDropsNoPacket` | Also runs with DNS | Stricter |
 | 82b6e4fa, b69640a5 | `test_security_group_drops_the_previous_instances_replies…` | Waits for a ping of a VM behind the router instead of the router | As strict: that is only the precondition |
 | c01d676c | `test_border_allocates_no_large_kernel_map` | Uses a shared helper | As strict: the absence of a map still fails |
-| 2dd612e2, b76ecf0b | `test_api.py`, `test_scoped_roles.py`, `test_upgrade.py` | Cover the new route, filter and key | Stricter |
+| 84455465 | Audit, `traffic.py` | Waits for the server's TCP socket (N592) | As strict: only the start changes |
+| 2dd612e2, b76ecf0b, b4aaff67 | `test_api.py`, `test_scoped_roles.py`, `test_upgrade.py` | Cover the new route, filter and key | Stricter |
 | 65fcc02e | `test_flow_log_has_the_flows_of_the_threads…` | Also compares counts | Stricter |

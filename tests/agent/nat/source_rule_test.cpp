@@ -239,6 +239,18 @@ TEST_F(SourceRuleTest, RecallReleasesABlockOnceItsFlowsHaveEnded) {
   EXPECT_EQ(translator->take_released_leases().size(), 1U);
 }
 
+TEST_F(SourceRuleTest, IdentificationsAreFromTheReservedBlock) {
+  const LeaseId lease_id = find_lease(open_flow().value());
+  const Bytes request =
+      clear_dont_fragment(make_udp_packet({kVmAddress, last_client_port}, kPartner, 1000));
+
+  for (std::uint32_t index = 0; index < 2U * gateway.block_size; ++index) {
+    const Bytes packet = send_outbound(vm, request).value();
+    const std::uint16_t value = view_header<Ipv4Header>(packet.data()).identification.get();
+    ASSERT_EQ(find_lease({kReservedAddress, value}), lease_id) << "identification=" << value;
+  }
+}
+
 TEST_F(SourceRuleTest, DenialPrevailsOverARule) {
   ASSERT_TRUE(open_flow());
   gateway.denied_destinations.push_back({{0, 0}, kPartner.port, kPartner.port, 0});
