@@ -150,6 +150,11 @@ const NextHop& RouteResolver::resolve_interface(unsigned interface_index) {
   return next_hop;
 }
 
+void resolve_new_neighbor(const Neighbor& neighbor) {
+  make_neighbor_request(RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL, neighbor, NTF_USE)
+      .execute();
+}
+
 const NextHop& RouteResolver::resolve_neighbor(const Neighbor& neighbor) {
   const auto [entry, is_new] = neighbors_.try_emplace(neighbor);
   NextHop next_hop = resolve_interface(neighbor.interface_index);
@@ -157,15 +162,18 @@ const NextHop& RouteResolver::resolve_neighbor(const Neighbor& neighbor) {
     return entry->second;
   }
   RoutingRequest request = make_neighbor_request(RTM_GETNEIGH, 0, neighbor);
-  const unsigned state =
-      request.execute() ? get_body<ndmsg>(request.get_message()).ndm_state : NUD_NONE;
+  if (!request.execute()) {
+    resolve_new_neighbor(neighbor);
+    return entry->second;
+  }
+  const unsigned state = get_body<ndmsg>(request.get_message()).ndm_state;
   if (state != NUD_NONE &&
       copy_mac_address(find_attribute<ndmsg>(request.get_message(), NDA_LLADDR),
                        next_hop.ethernet.destination)) {
     entry->second = next_hop;
   }
   if (state == NUD_NONE || state == NUD_STALE || state == NUD_FAILED) {
-    make_neighbor_request(RTM_NEWNEIGH, NLM_F_ACK | NLM_F_CREATE, neighbor, NTF_USE).execute();
+    make_neighbor_request(RTM_NEWNEIGH, NLM_F_ACK, neighbor, NTF_USE).execute();
   }
   return entry->second;
 }

@@ -55,6 +55,10 @@ struct ResolvedRoute {
   Ipv4Address preferred_source;
 };
 
+/// Creates the entry of `neighbor` and starts its address resolution. An existing entry is left
+/// unchanged: a lookup can miss one, and resolving a permanent entry would erase it (N610).
+void resolve_new_neighbor(const Neighbor& neighbor);
+
 /// Looks up the next hops that the kernel would use. It caches links and neighbors, so one object
 /// serves one pass over the routes.
 class RouteResolver {
