@@ -198,7 +198,7 @@ void append_control(Bundler& bundler, Endpoint destination, const FlowRateLimit&
   append_frame(bundler, destination, {},
                {.kind = FrameKind::FlowRateLimit,
                 .host_id = limit.host_id.get_value(),
-                .identifier = limit.light_limit,
+                .identifier = std::uint64_t{limit.skipped_report_count} << 32U | limit.light_limit,
                 .argument = limit.limit,
                 .flags = limit.is_congested ? kCongestedFlag : 0});
 }
@@ -303,7 +303,8 @@ FlowRateReport Frame::get_flow_rate_report() const {
 FlowRateLimit Frame::get_flow_rate_limit() const {
   const ControlFrame frame = load_frame(bytes_);
   return {get_host_id(), frame.argument, (frame.flags & kCongestedFlag) != 0,
-          static_cast<std::uint32_t>(frame.identifier)};
+          static_cast<std::uint32_t>(frame.identifier),
+          static_cast<std::uint8_t>(frame.identifier >> 32U)};
 }
 
 std::size_t FrameReader::get_control_frame_size() const {

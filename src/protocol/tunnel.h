@@ -230,6 +230,8 @@ struct FlowRateLimit {
   bool is_congested = false;
   /// A light VM may open this many if `limit` is lower.
   std::uint32_t light_limit = 0;
+  /// The sample intervals without a report that follow each report.
+  std::uint8_t skipped_report_count = 0;
 
   bool operator==(const FlowRateLimit&) const = default;
 };

@@ -40,9 +40,12 @@ class OverloadGuardTest : public testing::Test {
       current_time += 1ms;
       filter_bytes(make_frame(kHeavyHost, 53));
       counters.outbound_packets.increment(packets_per_flow);
+      kernel_packet_count += kernel_packets_per_millisecond;
       guard.record_read({current_time, current_time, has_backlog}, [] { return 0U; });
       if (elapsed % congestion::kSampleInterval == 0s) {
         answer = limits.answer_report({kHeavyHost, 1000, 1000, light_rate}, current_time);
+        limits.record_packet_counts(kernel_packet_count, counters.outbound_packets.get_value(),
+                                    current_time);
         guard.take_sample(current_time);
       }
     }
@@ -54,6 +57,8 @@ class OverloadGuardTest : public testing::Test {
   }
 
   std::uint32_t light_rate = 0;
+  std::uint64_t kernel_packets_per_millisecond = 0;
+  std::uint64_t kernel_packet_count = 0;
   FlowRateLimits limits;
   ForwarderCounters counters;
   OverloadGuard guard{limits, counters, {}};
@@ -107,6 +112,39 @@ TEST_F(OverloadGuardTest, LowersTheLightLimitOnlyIfLightVmsOpenMostFlows) {
   light_rate = 900;
   run_worker(400ms, /*has_backlog=*/true);
   EXPECT_LT(answer.light_limit, 16U);
+}
+
+TEST_F(OverloadGuardTest, BacklogLimitsNoNewFlowWhileTheKernelForwardsMostPackets) {
+  kernel_packets_per_millisecond = 5;
+  run_worker(2s, /*has_backlog=*/true);
+  EXPECT_EQ(answer, tunnel::FlowRateLimit{kHeavyHost});
+  kernel_packets_per_millisecond = 3;
+  run_worker(600ms, /*has_backlog=*/true);
+  EXPECT_GT(answer.limit, 0U);
+}
+
+TEST(FlowRateLimitsTest, ManyHostsTakeTurnsToReport) {
+  for (const auto& [host_count, max_report_rate] :
+       {std::pair(500U, 10'000U), {3000, 10'000}, {10'000, 25'000}}) {
+    FlowRateLimits limits;
+    std::vector<int> next_samples(host_count);
+    std::uint32_t report_count = 0;
+    // Four seconds, of which the last two are counted.
+    for (int sample = 0; sample < 80; ++sample) {
+      const MonotonicTime current_time(100s + sample * congestion::kSampleInterval);
+      for (std::uint32_t index = 0; index < host_count; ++index) {
+        if (sample >= next_samples[index]) {
+          next_samples[index] =
+              sample + 1 +
+              limits.answer_report({HostId(index + 1), 10, 100}, current_time).skipped_report_count;
+          report_count += sample >= 40 ? 1 : 0;
+        }
+      }
+      limits.record_sample(0, {}, current_time);
+    }
+    EXPECT_LE(report_count / 2, max_report_rate) << host_count;
+    EXPECT_GE(report_count / 2, 2 * host_count) << host_count;
+  }
 }
 
 TEST_F(OverloadGuardTest, BulkTrafficLimitsNoNewFlow) {

@@ -32,6 +32,7 @@ void BorderLimits::handle_limit(Ipv4Address source, const tunnel::FlowRateLimit&
   }
   entry->second.limit = limit.limit;
   entry->second.light_limit = limit.light_limit;
+  entry->second.skipped_report_count = limit.skipped_report_count;
   entry->second.end_time = entry->second.limit_end_time = current_time + kLifetime;
 }
 
@@ -41,8 +42,13 @@ void BorderLimits::send_reports(const congestion::FlowLoad& load, MonotonicTime 
     if (current_time >= border.limit_end_time) {
       border.limit = 0;
     }
+    if (border.remaining_skip_count > 0) {
+      --border.remaining_skip_count;
+      continue;
+    }
     // A host whose VMs no limit can reach adds no report to the border's load.
     if (load.highest_flow_rate > kMinLimit || border.limit != 0) {
+      border.remaining_skip_count = border.skipped_report_count;
       tunnel::append_control(
           tunnel_, border.endpoint,
           tunnel::FlowRateReport{border.host_id, to_wire_rate(load.highest_flow_rate),

@@ -38,6 +38,9 @@ class BorderLimits {
     std::uint32_t limit = 0;
     std::uint32_t light_limit = 0;
     MonotonicTime limit_end_time;
+    /// The border's FlowRateLimit::skipped_report_count, and what remains of it.
+    std::uint8_t skipped_report_count = 0;
+    std::uint8_t remaining_skip_count = 0;
   };
 
   Bundler& tunnel_;

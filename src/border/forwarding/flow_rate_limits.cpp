@@ -1,6 +1,7 @@
 #include "border/forwarding/flow_rate_limits.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace blocknat::border {
 
@@ -35,11 +36,24 @@ void FlowRateLimits::record_sample(std::size_t queue_id, const QueueSample& samp
 tunnel::FlowRateLimit FlowRateLimits::answer_report(const tunnel::FlowRateReport& report,
                                                     MonotonicTime current_time) {
   const std::scoped_lock lock(mutex_);
-  reports_[report.host_id] = {report, current_time + kReportLifetime};
+  const auto skipped_count = static_cast<std::uint8_t>(
+      std::min(reports_.size() / kReportsPerSample, kMaxSkippedReportCount));
+  reports_[report.host_id] = {
+      report, current_time + kReportLifetime + skipped_count * congestion::kSampleInterval};
   return {.host_id = report.host_id,
           .limit = limit_,
           .is_congested = is_congested(current_time),
-          .light_limit = light_limit_};
+          .light_limit = light_limit_,
+          .skipped_report_count = skipped_count};
+}
+
+void FlowRateLimits::record_packet_counts(std::uint64_t kernel_count, std::uint64_t worker_count,
+                                          MonotonicTime current_time) {
+  if (current_time >= next_comparison_time_) {
+    next_comparison_time_ = current_time + kPathComparisonInterval;
+    forwards_mostly_in_kernel_ = kernel_count - std::exchange(kernel_packet_count_, kernel_count) >
+                                 worker_count - std::exchange(worker_packet_count_, worker_count);
+  }
 }
 
 }  // namespace blocknat::border

@@ -26,6 +26,11 @@ class FlowRateLimits {
   static constexpr Duration kReportLifetime = 200ms;
   /// The hosts keep reporting for this long after a backlog.
   static constexpr Duration kCongestionMemory = 500ms;
+  /// More hosts than this take turns, so that their reports do not overload the border (N612).
+  static constexpr std::size_t kReportsPerSample = 500;
+  /// A host's limit outlasts the loss of one report or answer.
+  static constexpr std::size_t kMaxSkippedReportCount = 7;
+  static constexpr Duration kPathComparisonInterval = 200ms;
 
   /// `queue_id` is any number that stays the same for one queue.
   void record_sample(std::size_t queue_id, const QueueSample& sample, MonotonicTime current_time);
@@ -37,6 +42,16 @@ class FlowRateLimits {
   tunnel::FlowRateLimit answer_report(const tunnel::FlowRateReport& report,
                                       MonotonicTime current_time);
 
+  /// Takes the totals of the packets that the kernel programs and the workers have forwarded. Only
+  /// one thread may call it.
+  void record_packet_counts(std::uint64_t kernel_count, std::uint64_t worker_count,
+                            MonotonicTime current_time);
+
+  /// Returns true if the kernel forwards more packets than the workers. Most new flows then pass no
+  /// worker, so a worker's backlog is no reason to refuse them (N611).
+  bool forwards_mostly_in_kernel() const {
+    return forwards_mostly_in_kernel_.load(std::memory_order_relaxed);
+  }
   bool is_congested(MonotonicTime current_time) const {
     return current_time < congestion_end_time_.load(std::memory_order_relaxed);
   }
@@ -55,6 +70,11 @@ class FlowRateLimits {
   std::uint32_t light_limit_ = 0;
   std::atomic<MonotonicTime> congestion_end_time_ = MonotonicTime::min();
   std::atomic<std::uint32_t> limit_ = 0;
+  std::atomic<bool> forwards_mostly_in_kernel_ = false;
+  /// At the last comparison of the two paths.
+  std::uint64_t kernel_packet_count_ = 0;
+  std::uint64_t worker_packet_count_ = 0;
+  MonotonicTime next_comparison_time_ = MonotonicTime::min();
 };
 
 }  // namespace blocknat::border

@@ -33,7 +33,7 @@ void OverloadGuard::handle_backlog(const congestion::QueueMonitor::Read& read) {
   read_time_ = read.end_time;
   const bool is_lasting = monitor_.get_backlog_duration() >= kDropGracePeriod;
   is_dropping_ = is_lasting && (read.has_backlog || read.is_slow());
-  if (is_lasting) {
+  if (is_lasting && !limits_.forwards_mostly_in_kernel()) {
     limits_.record_backlog(read_time_);
   }
 }
@@ -101,11 +101,12 @@ void OverloadGuard::take_sample(MonotonicTime current_time) {
   // First packets are counted only during a backlog.
   pressure.loss_fraction = pressure.backlog_fraction * get_rate(&Totals::first_packet_drop_count) /
                            std::max(get_rate(&Totals::first_packet_count), 1.0);
-  limits_.record_sample(worker_.index,
-                        {.pressure = pressure,
-                         .packet_rate = get_rate(&Totals::packet_count),
-                         .outbound_packet_rate = get_rate(&Totals::outbound_count)},
-                        current_time);
+  limits_.record_sample(
+      worker_.index,
+      {.pressure = limits_.forwards_mostly_in_kernel() ? congestion::Pressure{} : pressure,
+       .packet_rate = get_rate(&Totals::packet_count),
+       .outbound_packet_rate = get_rate(&Totals::outbound_count)},
+      current_time);
 }
 
 }  // namespace blocknat::border
