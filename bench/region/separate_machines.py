@@ -24,7 +24,7 @@ SYSTEM_LIBRARIES = ("libc.so", "libm.so", "libdl.so", "libpthread.so", "libresol
 COMMON_ARGUMENTS = ["--rack-network=10.200.0.0/16", "--compress-bundles", "--switch-interval=8ms",
                     "--batch-interval=4ms"]
 ARGUMENTS_BY_RUN = {
-    "deployed-faults": ["--packet-path=tap"],
+    "deployed-faults": ["--packet-path=tap", "--border-argument=--xdp=on", "--border-argument=--workers=3"],
     "grown": ["--agent-argument=--batch-interval=8ms", "--border-argument=--batch-interval=4ms",
               "--border-argument=--workers=6"]}
 # Three controllers, three borders, one machine of routers, and one of hosts for each zone.
@@ -46,6 +46,13 @@ def pack_files(directory: Path) -> None:
     subprocess.run([directory / "bin/blocknat", "sim", "credentials", directory / "credentials"], check=True)
 
 
+def merge_arguments(name: str, extra_arguments: list[str]) -> list[str]:
+    """Returns the run's arguments, in which each `--option=value` of `extra_arguments` replaces that option's."""
+    replaced_options = {argument.rpartition("=")[0] for argument in extra_arguments} - {""}
+    return [argument for argument in COMMON_ARGUMENTS + ARGUMENTS_BY_RUN[name]
+            if argument.rpartition("=")[0] not in replaced_options] + extra_arguments
+
+
 def run_machine(options: argparse.Namespace, extra_arguments: list[str]) -> int:
     """Runs this machine's part. Machine 0 writes report.json, and a failed run keeps the nodes' logs."""
     directory = options.directory.resolve()
@@ -58,8 +65,7 @@ def run_machine(options: argparse.Namespace, extra_arguments: list[str]) -> int:
              options.scenario or REPOSITORY_DIRECTORY / f"scenarios/region/{options.name}.yaml",
              "--machines", ",".join(map(socket.gethostbyname, options.machines.split(","))),
              "--machine-index", str(options.machine_index), "--credentials", directory / "credentials",
-             "--report", options.output / "report.json", *COMMON_ARGUMENTS, *ARGUMENTS_BY_RUN[options.name],
-             *extra_arguments],
+             "--report", options.output / "report.json", *merge_arguments(options.name, extra_arguments)],
             stdout=log, stderr=log,
             env=os.environ | {"PATH": f"{directory}/bin:{os.environ['PATH']}", "LD_LIBRARY_PATH": f"{directory}/lib"})
 

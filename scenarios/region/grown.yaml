@@ -3,7 +3,8 @@
 name: region-grown
 seed: 1
 duration: 40s
-warmup: 75s
+warmup: 85s
+ramp: 20s
 report_window: 10s
 topology:
   controllers: 3

@@ -164,6 +164,20 @@ TEST(ArrivalProcessTest, OffersTheRateOnlyInsideBurstWindows) {
   EXPECT_NEAR(count, 300, 60);
 }
 
+TEST(ArrivalProcessTest, RaisesTheRateLinearlyDuringTheRamp) {
+  const Plan plan = make_test_plan("warmup: 50s\nramp: 40s\n" + make_traffic("protocol: tcp"));
+  ArrivalProcess arrivals(plan, 0, std::vector<bool>(plan.initial_vm_count, true), 1);
+  std::array<int, 3> counts{};
+  while (arrivals.get_next_time() != Duration::max()) {
+    for (const Arrival& arrival : arrivals.take_arrivals(1h)) {
+      ++counts.at(arrival.scheduled_time / 20s);
+    }
+  }
+  EXPECT_NEAR(counts[0], 500, 100);
+  EXPECT_NEAR(counts[1], 1500, 150);
+  EXPECT_NEAR(counts[2], 2000, 200);
+}
+
 TEST(WeightedSamplerTest, DrawsEachIndexInProportionToItsWeight) {
   const std::vector<double> weights{50, 0, 30, 15, 4, 1};
   const WeightedSampler sampler(weights);

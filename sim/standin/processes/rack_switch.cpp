@@ -15,13 +15,13 @@ namespace blocknat::sim {
 namespace {
 
 constexpr const char* kDeviceName = "blocknat-rack";
-constexpr std::uint16_t kSwitchPort = 7431;
+constexpr std::uint16_t kFirstSwitchPort = 7431;
+/// Each has its own port. A border receives 410,000 packets/s at peak, at about 4 us each.
+constexpr std::uint16_t kReceiverCount = 4;
 /// Holds 100 ms of a border's packets at the region's peak.
 constexpr std::uint32_t kDeviceQueueLength = 32000;
 /// The outer IPv4 and UDP headers, and one record header.
 constexpr std::uint32_t kEncapsulationOverhead = 28 + link::kRecordHeaderSize;
-/// A border sends 260,000 datagrams/s at peak, which would take most of one thread.
-constexpr std::size_t kBorderQueueCount = 3;
 constexpr int kMaxReceiveBatchesPerFlush = 64;
 
 Status configure_device(std::uint32_t mtu, const std::vector<Ipv4Address>& addresses) {
@@ -65,7 +65,7 @@ Status RackSwitch::open_device(const Layout& layout, unsigned mtu) {
                       kDeviceName);
   }
   const bool has_border = std::ranges::any_of(layout.borders, &launcher::NodeSpec::is_local);
-  while (queues_.size() < (has_border ? kBorderQueueCount : 1)) {
+  while (queues_.size() < (has_border ? settings_.get_border_queue_count() : 1)) {
     BLOCKNAT_ASSIGN_OR_RETURN(queue, TunPort::open(kDeviceName, /*is_multi_queue=*/true));
     BLOCKNAT_RETURN_IF_ERROR(set_interface_up(kDeviceName));
     queues_.push_back(std::move(queue));
@@ -82,9 +82,12 @@ Status RackSwitch::start_threads() {
     threads_.emplace_back(std::bind_front(&RackSwitch::run_sender, this), std::ref(*queue),
                           std::move(trunk));
   }
-  BLOCKNAT_ASSIGN_OR_RETURN(trunk,
-                            RackTrunk::open({address, kSwitchPort}, settings_.compresses_bundles));
-  threads_.emplace_back(std::bind_front(&RackSwitch::run_receiver, this), std::move(trunk));
+  for (std::uint16_t index = 0; index < kReceiverCount; ++index) {
+    const Endpoint local{address, static_cast<std::uint16_t>(kFirstSwitchPort + index)};
+    BLOCKNAT_ASSIGN_OR_RETURN(trunk, RackTrunk::open(local, settings_.compresses_bundles));
+    threads_.emplace_back(std::bind_front(&RackSwitch::run_receiver, this),
+                          std::cref(*queues_[index % queues_.size()]), std::move(trunk));
+  }
   return {};
 }
 
@@ -104,6 +107,7 @@ void RackSwitch::run_sender(const std::stop_token& stop_token, TunPort& queue,
 }
 
 bool RackSwitch::bundle_queued_packets(TunPort& queue, Bundler& bundler) const {
+  const std::uint16_t port = kFirstSwitchPort + settings_.machine_index % kReceiverCount;
   for (int batch = 0; batch < kMaxReceiveBatchesPerFlush; ++batch) {
     const auto packets = queue.receive_packets();
     if (packets.empty()) {
@@ -111,7 +115,7 @@ bool RackSwitch::bundle_queued_packets(TunPort& queue, Bundler& bundler) const {
     }
     for (const std::span<std::uint8_t> packet : packets) {
       if (const std::optional<std::uint32_t> machine = find_machine(packet)) {
-        const Endpoint peer{get_machine_address(*machine), kSwitchPort};
+        const Endpoint peer{get_machine_address(*machine), port};
         std::ranges::copy(packet, link::append_packet(bundler, peer, 0, packet.size()));
       }
     }
@@ -119,26 +123,23 @@ bool RackSwitch::bundle_queued_packets(TunPort& queue, Bundler& bundler) const {
   return false;
 }
 
-void RackSwitch::run_receiver(const std::stop_token& stop_token, RackTrunk trunk) const {
+void RackSwitch::run_receiver(const std::stop_token& stop_token, const TunPort& queue,
+                              RackTrunk trunk) const {
   pthread_setname_np(pthread_self(), "switch-receive");
   while (!stop_token.stop_requested()) {
     wait_until_readable(trunk.get_socket().get_descriptor());
-    trunk.receive_bundles([this](const Datagram& bundle) { deliver_bundle(bundle); });
+    trunk.receive_bundles([&](const Datagram& bundle) { deliver_bundle(bundle, queue); });
   }
 }
 
-void RackSwitch::deliver_bundle(const Datagram& bundle) const {
-  const std::vector<std::uint32_t>& machines = settings_.machine_addresses;
-  const auto sender = std::ranges::find(machines, bundle.peer.address.get_value());
-  if (sender == machines.end()) {
+void RackSwitch::deliver_bundle(const Datagram& bundle, const TunPort& queue) const {
+  if (std::ranges::count(settings_.machine_addresses, bundle.peer.address.get_value()) == 0) {
     return;
   }
-  // Linux returns a flow through the queue that delivered it, so a machine's replies share bundles.
-  const int descriptor = queues_[(sender - machines.begin()) % queues_.size()]->get_descriptor();
   link::RecordReader reader(bundle.bytes);
   for (link::Record record; reader.read_record(record);) {
     if (find_machine(record.packet) == settings_.machine_index) {
-      write_packets(descriptor, {}, {&record.packet, 1});
+      write_packets(queue.get_descriptor(), {}, {&record.packet, 1});
     }
   }
 }

@@ -30,8 +30,8 @@ class RackSwitch {
   void run_sender(const std::stop_token& stop_token, TunPort& queue, RackTrunk trunk) const;
   /// Returns true if `queue` is empty.
   bool bundle_queued_packets(TunPort& queue, Bundler& bundler) const;
-  void run_receiver(const std::stop_token& stop_token, RackTrunk trunk) const;
-  void deliver_bundle(const Datagram& bundle) const;
+  void run_receiver(const std::stop_token& stop_token, const TunPort& queue, RackTrunk trunk) const;
+  void deliver_bundle(const Datagram& bundle, const TunPort& queue) const;
   /// Returns the index of the machine that has the packet's destination address, if any.
   std::optional<std::uint32_t> find_machine(std::span<const std::uint8_t> packet) const;
   Ipv4Address get_machine_address(std::uint32_t machine_index) const {
@@ -40,7 +40,7 @@ class RackSwitch {
 
   const RunSettings& settings_;
   std::vector<std::unique_ptr<TunPort>> queues_;
-  /// A sender per queue, and one receiver.
+  /// A sender per queue, and the receivers.
   std::vector<std::jthread> threads_;
 };
 

@@ -83,6 +83,11 @@ struct RunSettings {
   std::string credentials_directory;
 
   bool uses_namespaces() const { return packet_path != PacketPath::Datagram; }
+  /// Receive threads separate the hops' CPU time, but their wake-ups would take a third of a
+  /// machine of hosts (journal/measurements/separate-machines.md).
+  bool uses_receive_threads() const { return machine_addresses.empty(); }
+  /// The queues of a border's devices, and the threads of each simulated hop next to it.
+  std::size_t get_border_queue_count() const { return machine_addresses.empty() ? 1 : 4; }
 };
 BOOST_DESCRIBE_STRUCT(RunSettings, (),
                       (scenario_path, scenario_text, rate_scale, hosts_per_process, vm_worker_count,

@@ -152,6 +152,8 @@ struct Scenario {
   std::uint64_t seed = 0;
   Duration duration{};
   Duration warmup{};
+  /// The first part of `warmup`, in which the rates rise linearly.
+  Duration ramp{};
   Duration report_window = 1s;
   std::uint32_t controller_count = 3;
   std::uint32_t border_count = 0;

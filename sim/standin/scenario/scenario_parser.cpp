@@ -387,8 +387,9 @@ ClusterExpectations decode_cluster_expectations(const ConfigNode& node) {
 }
 
 Scenario decode_scenario(const ConfigNode& root, const std::string& file_name) {
-  root.check_keys({"name", "seed", "duration", "warmup", "report_window", "topology", "traffic",
-                   "unsolicited", "faults", "expect", "expect_survivors", "expect_cluster"});
+  root.check_keys({"name", "seed", "duration", "warmup", "ramp", "report_window", "topology",
+                   "traffic", "unsolicited", "faults", "expect", "expect_survivors",
+                   "expect_cluster"});
   Scenario scenario;
   const ConfigNode* name = root.find("name");
   scenario.name = name != nullptr ? name->as_string() : file_name;
@@ -396,6 +397,7 @@ Scenario decode_scenario(const ConfigNode& root, const std::string& file_name) {
   scenario.seed = seed != nullptr ? seed->as_uint64() : 0;
   scenario.duration = decode_duration(root.at("duration"), 1ms);
   scenario.warmup = read_duration(root, "warmup").value_or(0s);
+  scenario.ramp = std::min(read_duration(root, "ramp").value_or(0s), scenario.warmup);
   const Duration min_window = std::chrono::ceil<std::chrono::milliseconds>(
       (scenario.duration + Duration(kMaxWindowCount - 1)) / kMaxWindowCount);
   scenario.report_window = read_duration(root, "report_window", min_window)

@@ -1,6 +1,7 @@
 #include "sim/standin/traffic/arrival_process.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "sim/standin/traffic/address_plan.h"
@@ -30,6 +31,8 @@ ArrivalProcess::ArrivalProcess(const Plan& plan, std::uint8_t class_index,
     origin_time_ = plan.scenario.warmup + *class_.start;
   } else if (class_.burst) {
     origin_time_ = plan.scenario.warmup % class_.burst->period;
+  } else {
+    ramp_ = plan.scenario.ramp;
   }
   if (rate_ > 0) {
     vm_sampler_ = WeightedSampler(weights);
@@ -76,6 +79,10 @@ void ArrivalProcess::schedule_next_arrival() {
     }
     offset = window * class_.burst->period + offset % class_.burst->length;
   }
+  // The inverse of the integral of a rate that rises linearly during `ramp_`.
+  offset = offset >= ramp_ / 2 ? offset + ramp_ / 2
+                               : std::chrono::duration_cast<Duration>(
+                                     std::sqrt(2 * to_seconds(offset) * to_seconds(ramp_)) * 1s);
   if (origin_time_ + offset < stop_time_) {
     next_time_ = origin_time_ + offset;
   }

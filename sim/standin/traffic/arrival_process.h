@@ -55,6 +55,8 @@ class ArrivalProcess {
   /// Burst windows open at `origin_time_` plus multiples of the period.
   Duration origin_time_{};
   Duration stop_time_;
+  /// Zero for a class with a start time or bursts.
+  Duration ramp_{};
   /// Time spent inside burst windows between `origin_time_` and the next arrival.
   std::chrono::duration<double> active_time_{};
   Duration next_time_ = Duration::max();

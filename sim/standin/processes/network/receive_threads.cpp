@@ -53,6 +53,9 @@ Status enable_receive_threads(const dev::NetworkNamespace& network_namespace,
       if (device.front() == static_cast<char>(DeviceRole::FabricPort)) {
         BLOCKNAT_RETURN_IF_ERROR(set_offload(control, device, ETHTOOL_STXCSUM, false));
       }
+      if (!settings.uses_receive_threads()) {
+        continue;
+      }
       // After a poll that found packets, a timer starts the next one instead of the sender.
       BLOCKNAT_RETURN_IF_ERROR(write_attribute(sysfs, device, "napi_defer_hard_irqs", 1));
       BLOCKNAT_RETURN_IF_ERROR(write_attribute(sysfs, device, "gro_flush_timeout",
@@ -87,7 +90,7 @@ std::vector<ReceiveThread> list_receive_threads(const RunSettings& settings) {
 
 Status confine_receive_threads(const RunSettings& settings, std::size_t expected_count) {
   const std::vector<ReceiveThread> threads = list_receive_threads(settings);
-  if (threads.size() < expected_count) {
+  if (settings.uses_receive_threads() && threads.size() < expected_count) {
     return make_error(
         "/proc shows {} of {} NAPI threads, so their CPU time cannot be measured: run this outside "
         "a PID namespace",

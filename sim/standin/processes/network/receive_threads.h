@@ -18,8 +18,9 @@ struct ReceiveThread {
   DeviceRole role = DeviceRole::FabricPort;
 };
 
-/// Gives each of the veth `devices` a receive thread and interrupt moderation. Both ends of a pair
-/// need this call. A fabric port also finishes the checksums of the packets that it sends.
+/// Gives each of the veth `devices` NAPI, and if `settings.uses_receive_threads()` a receive thread
+/// and interrupt moderation. Both ends of a pair need this call. A fabric port also finishes the
+/// checksums of the packets that it sends.
 [[nodiscard]] Status enable_receive_threads(const dev::NetworkNamespace& network_namespace,
                                             const std::vector<std::string>& devices,
                                             const RunSettings& settings);

@@ -32,13 +32,33 @@ std::string format_tap_commands(const std::string& device) {
       device, kLinkMacAddressText, kUnderlayMtu);
 }
 
+/// `device` is either end of a veth pair. XDP selects a queue by CPU, so twice as many queues as
+/// senders make collisions rare.
+std::size_t get_queue_count(const RunSettings& settings, std::string_view device) {
+  const auto role = static_cast<DeviceRole>(
+      device[device.starts_with(static_cast<char>(DeviceRole::FabricPort)) ? 1 : 0]);
+  const std::size_t sender_count = settings.get_border_queue_count();
+  return role == DeviceRole::HostUnderlay || sender_count == 1 ? 1 : 2 * sender_count;
+}
+
+std::string format_qdisc_commands(const std::string& device, std::size_t queue_count) {
+  if (queue_count == 1) {
+    return fmt::format("qdisc add dev {} root pfifo limit 16384\n", device);
+  }
+  std::string commands = fmt::format("qdisc add dev {} root handle 1: mq\n", device);
+  for (std::size_t queue = 1; queue <= queue_count; ++queue) {
+    commands += fmt::format("qdisc add dev {} parent 1:{:x} pfifo limit 16384\n", device, queue);
+  }
+  return commands;
+}
+
 /// Runs `ip_commands`, which set the veth `devices` up, and then makes those behave like NICs.
 /// From Linux 6.16 on, a queueing discipline holds what does not fit the peer's 256-packet ring.
 Status configure_namespace(const NetworkNamespace& network_namespace, const RunSettings& settings,
                            const std::vector<std::string>& devices, const std::string& ip_commands,
                            std::string tc_commands = "") {
   for (const std::string& device : devices) {
-    tc_commands += fmt::format("qdisc add dev {} root pfifo limit 16384\n", device);
+    tc_commands += format_qdisc_commands(device, get_queue_count(settings, device));
   }
   BLOCKNAT_RETURN_IF_ERROR(network_namespace.run_ip_commands(ip_commands));
   BLOCKNAT_RETURN_IF_ERROR(
@@ -124,8 +144,9 @@ Status RunNetwork::create_links() {
     if (!has_virtual_nic) {
       ports.push_back(port);
     }
-    const std::string parameters =
-        fmt::format("mtu {} numtxqueues 1 numrxqueues 1", is_uplink ? kUplinkMtu : kUnderlayMtu);
+    const std::string parameters = fmt::format("mtu {0} numtxqueues {1} numrxqueues {1}",
+                                               is_uplink ? kUplinkMtu : kUnderlayMtu,
+                                               get_queue_count(context_->settings, device));
     // An uplink's port has another address, so that only the router port process takes its frames.
     commands +=
         has_virtual_nic

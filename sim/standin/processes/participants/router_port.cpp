@@ -1,8 +1,13 @@
+#include <linux/if_packet.h>
 #include <net/if.h>
+
+#include <atomic>
+#include <thread>
 
 #include "io/clock.h"
 #include "io/device/device_port.h"
 #include "io/device/interfaces.h"
+#include "io/socket.h"
 #include "packet/headers.h"
 #include "sim/standin/processes/device_names.h"
 #include "sim/standin/processes/network/routing_daemon.h"
@@ -32,48 +37,31 @@ class UplinkPort final : public DevicePort {
   EthernetHeader header_{kLinkMacAddress, kLinkMacAddress, {convert_byte_order(kEtherTypeIpv4)}};
 };
 
-/// Relays between a border's uplink device and the internet workers, to which it looks like the
-/// border's stand-in link. The routers ignore the hellos of a port that only carries direct egress.
-class RouterPort final : public TrafficWorker {
+/// Relays between one queue of an uplink device and the internet workers.
+class UplinkRelay {
  public:
-  /// `routing_daemon` is null if there is no border daemon. The port is then always up.
-  RouterPort(const RunContext& context, FileDescriptor device,
-             std::unique_ptr<DatagramSocket> socket, std::unique_ptr<RoutingDaemon> routing_daemon)
-      : TrafficWorker(context, ParticipantKind::RouterPort,
-                      {device.get(), socket->get_descriptor()}),
-        port_(std::move(device)),
-        socket_(std::move(socket)),
-        routing_daemon_(std::move(routing_daemon)) {}
+  UplinkRelay(const RunContext& context, FileDescriptor device,
+              std::unique_ptr<DatagramSocket> socket)
+      : context_(context), port_(std::move(device)), socket_(std::move(socket)) {}
 
- private:
-  void flush_packets() override { bundler_.flush(); }
-  Duration advance_time(Duration /*run_time*/) override { return Duration::max(); }
+  std::vector<int> list_descriptors() const {
+    return {port_.get_descriptor(), socket_->get_descriptor()};
+  }
+  /// Returns the time until which the routers' hellos keep them reachable. Thread-safe.
+  MonotonicTime get_hold_deadline() const { return hold_deadline_; }
+  /// Returns the number of packets relayed since the last call.
+  std::size_t take_packet_count() { return std::exchange(packet_count_, 0); }
+  void flush_packets() { bundler_.flush(); }
 
-  void handle_command(const Command& command) override {
-    is_route_awaited_ |= command.type == CommandType::AwaitRoutes;
+  void append_hellos(link::HelloState state) {
+    for (const WorkerSpec& worker : context_.layout.internet_workers) {
+      link::append_hello(bundler_, worker.endpoint, state);
+    }
   }
 
-  bool receive_packets() override {
-    const MonotonicTime current_time = get_monotonic_time();
-    const bool is_drained = drain_socket(
-        *socket_, [&](const Datagram& datagram) { relay_inbound(datagram, current_time); });
-    if (is_drained && current_time >= next_poll_time_) {
-      next_poll_time_ = current_time + kSessionPollInterval;
-      update_routing(current_time);
-    }
-    return relay_outbound() && is_drained;
-  }
-
-  void relay_inbound(const Datagram& datagram, MonotonicTime current_time) {
-    link::RecordReader reader(datagram.bytes);
-    for (link::Record record; reader.read_record(record);) {
-      if (record.kind == link::RecordKind::Packet) {
-        count_sent_packet();
-        port_.send_packets({&record.packet, 1});
-      } else if (record.kind == link::RecordKind::Hello) {
-        hold_deadline_ = current_time + link::kHelloTimeout;
-      }
-    }
+  /// Returns true if the socket has no more datagrams.
+  bool relay_inbound() {
+    return drain_socket(*socket_, [this](const Datagram& datagram) { relay_datagram(datagram); });
   }
 
   /// Returns true if the device has no more packets.
@@ -90,7 +78,7 @@ class RouterPort final : public TrafficWorker {
           continue;
         }
         const Endpoint worker = workers[hash_public_tuple(packet) % workers.size()].endpoint;
-        count_sent_packet();
+        ++packet_count_;
         std::ranges::copy(packet, link::append_packet(bundler_, worker, 0, packet.size()));
       }
       if (!port_.has_backlog()) {
@@ -98,6 +86,32 @@ class RouterPort final : public TrafficWorker {
       }
     }
     return false;
+  }
+
+  void run_until_stopped(const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const MonotonicTime start_time = get_monotonic_time();
+      const bool is_socket_drained = relay_inbound();
+      const bool is_device_drained = relay_outbound();
+      flush_packets();
+      if (is_socket_drained && is_device_drained) {
+        std::this_thread::sleep_until(
+            start_time + std::max<Duration>(context_.settings.batch_interval_us * 1us, 100us));
+      }
+    }
+  }
+
+ private:
+  void relay_datagram(const Datagram& datagram) {
+    link::RecordReader reader(datagram.bytes);
+    for (link::Record record; reader.read_record(record);) {
+      if (record.kind == link::RecordKind::Packet) {
+        ++packet_count_;
+        port_.send_packets({&record.packet, 1});
+      } else if (record.kind == link::RecordKind::Hello) {
+        hold_deadline_ = get_monotonic_time() + link::kHelloTimeout;
+      }
+    }
   }
 
   /// Hashes the addresses and, for TCP and UDP, the ports.
@@ -110,12 +124,65 @@ class RouterPort final : public TrafficWorker {
                           packet[9] == kIcmpNumber ? 0 : boost::endian::load_big_u32(&packet[20]));
   }
 
+  const RunContext& context_;
+  UplinkPort port_;
+  std::unique_ptr<DatagramSocket> socket_;
+  Bundler bundler_{*socket_};
+  std::atomic<MonotonicTime> hold_deadline_;
+  std::size_t packet_count_ = 0;
+};
+
+/// Connects a border's uplink device to the internet workers, to which it looks like the
+/// border's stand-in link. The routers ignore the hellos of a port that only carries direct egress.
+class RouterPort final : public TrafficWorker {
+ public:
+  /// `routing_daemon` is null if there is no border daemon. The port is then always up. Each of
+  /// `relays` but the first gets its own thread.
+  RouterPort(const RunContext& context, std::vector<std::unique_ptr<UplinkRelay>> relays,
+             std::unique_ptr<RoutingDaemon> routing_daemon)
+      : TrafficWorker(context, ParticipantKind::RouterPort, relays.front()->list_descriptors()),
+        relays_(std::move(relays)),
+        routing_daemon_(std::move(routing_daemon)) {
+    for (const auto& relay : std::span(relays_).subspan(1)) {
+      threads_.emplace_back(std::bind_front(&UplinkRelay::run_until_stopped, relay.get()));
+    }
+  }
+
+ private:
+  void flush_packets() override { relays_.front()->flush_packets(); }
+  Duration advance_time(Duration /*run_time*/) override { return Duration::max(); }
+
+  void handle_command(const Command& command) override {
+    is_route_awaited_ |= command.type == CommandType::AwaitRoutes;
+  }
+
+  bool receive_packets() override {
+    const MonotonicTime current_time = get_monotonic_time();
+    UplinkRelay& relay = *relays_.front();
+    const bool is_socket_drained = relay.relay_inbound();
+    if (is_socket_drained && current_time >= next_poll_time_) {
+      next_poll_time_ = current_time + kSessionPollInterval;
+      update_routing(current_time);
+    }
+    const bool is_device_drained = relay.relay_outbound();
+    count_sent_packets(relay.take_packet_count());
+    return is_socket_drained && is_device_drained;
+  }
+
+  MonotonicTime get_hold_deadline() const {
+    MonotonicTime deadline;
+    for (const auto& relay : relays_) {
+      deadline = std::max(deadline, relay->get_hold_deadline());
+    }
+    return deadline;
+  }
+
   void update_routing(MonotonicTime current_time) {
     link::HelloState state = link::HelloState::Up;
     if (routing_daemon_) {
       state = routing_daemon_->poll_sessions(current_time);
       if (const Status status =
-              routing_daemon_->set_router_reachable(current_time < hold_deadline_);
+              routing_daemon_->set_router_reachable(current_time < get_hold_deadline());
           !status) {
         send_notice({.type = NoticeType::Failure, .error = status.error().message});
       }
@@ -125,30 +192,36 @@ class RouterPort final : public TrafficWorker {
     }
     if (std::exchange(announced_state_, state) != state || current_time >= next_hello_time_) {
       next_hello_time_ = current_time + link::kHelloInterval;
-      for (const WorkerSpec& worker : context_.layout.internet_workers) {
-        link::append_hello(bundler_, worker.endpoint, state);
-      }
+      relays_.front()->append_hellos(state);
     }
   }
 
-  UplinkPort port_;
-  std::unique_ptr<DatagramSocket> socket_;
-  Bundler bundler_{*socket_};
+  std::vector<std::unique_ptr<UplinkRelay>> relays_;
   std::unique_ptr<RoutingDaemon> routing_daemon_;
   link::HelloState announced_state_ = link::HelloState::Down;
   bool is_route_awaited_ = false;
   MonotonicTime next_poll_time_;
   MonotonicTime next_hello_time_;
-  MonotonicTime hold_deadline_;
+  std::vector<std::jthread> threads_;
 };
 
 Result<int> run_port(const RunContext& context, const std::string& device_name, Endpoint endpoint,
-                     std::unique_ptr<RoutingDaemon> routing_daemon) {
-  BLOCKNAT_ASSIGN_OR_RETURN(device, open_packet_socket(if_nametoindex(device_name.c_str()),
-                                                       kEtherTypeIpv4, kLinkMacAddress));
-  BLOCKNAT_ASSIGN_OR_RETURN(socket, DatagramSocket::open({.local = endpoint}));
-  return RouterPort(context, std::move(device), std::move(socket), std::move(routing_daemon))
-      .serve_coordinator();
+                     std::size_t relay_count, std::unique_ptr<RoutingDaemon> routing_daemon) {
+  const unsigned interface_index = if_nametoindex(device_name.c_str());
+  const unsigned fanout = PACKET_FANOUT_HASH << 16U | (interface_index & 0xffffU);
+  const bool is_shared = relay_count > 1;
+  std::vector<std::unique_ptr<UplinkRelay>> relays;
+  while (relays.size() < relay_count) {
+    BLOCKNAT_ASSIGN_OR_RETURN(device,
+                              open_packet_socket(interface_index, kEtherTypeIpv4, kLinkMacAddress));
+    if (is_shared && !set_socket_option(device.get(), SOL_PACKET, PACKET_FANOUT, fanout)) {
+      return make_system_error("cannot set PACKET_FANOUT={:#x} on {}", fanout, device_name);
+    }
+    BLOCKNAT_ASSIGN_OR_RETURN(socket,
+                              DatagramSocket::open({.local = endpoint, .shares_port = is_shared}));
+    relays.push_back(std::make_unique<UplinkRelay>(context, std::move(device), std::move(socket)));
+  }
+  return RouterPort(context, std::move(relays), std::move(routing_daemon)).serve_coordinator();
 }
 
 }  // namespace
@@ -164,12 +237,13 @@ Result<int> run_router_port(const RunContext& context, std::uint32_t border_inde
   return run_port(context,
                   get_fabric_port_name(
                       get_device_name(context.settings, DeviceRole::BorderUplink, border_index)),
-                  context.layout.uplinks.at(border_index).endpoint, std::move(routing_daemon));
+                  context.layout.uplinks.at(border_index).endpoint,
+                  context.settings.get_border_queue_count(), std::move(routing_daemon));
 }
 
 Result<int> run_egress_port(const RunContext& context, std::uint32_t machine_index) {
   return run_port(context, kEgressPortName, context.layout.egress_ports.at(machine_index).endpoint,
-                  /*routing_daemon=*/nullptr);
+                  /*relay_count=*/1, /*routing_daemon=*/nullptr);
 }
 
 }  // namespace blocknat::sim

@@ -37,7 +37,8 @@ class TrafficWorker : public Participant {
   virtual std::uint64_t get_live_count() const { return 0; }
 
   /// The rate of these calls decides whether the worker is paced.
-  void count_sent_packet() { ++recent_packet_count_; }
+  void count_sent_packet() { count_sent_packets(1); }
+  void count_sent_packets(std::size_t count) { recent_packet_count_ += count; }
   /// Returns a time before which every packet that arrived has been handled.
   MonotonicTime get_last_drain_time() const { return last_drain_time_; }
 
