@@ -229,9 +229,11 @@ Status RunNetwork::configure_border(std::size_t border_index) const {
                              uplink, kUplinkNextHop, to_string(kUplinkAddress)) +
                          format_neighbor_command(kUplinkNextHop, uplink);
   if (settings.nat == NatKind::Blocknat) {
+    // BIRD installs the same route, by which the daemon gets the ICMP errors of its own kernel.
     commands += fmt::format(
         "tuntap add {0} mode tun multi_queue\n"
         "link set {0} up\n"
+        "route add 198.18.0.0/16 dev {0}\n"
         "route add default dev {0} table 100\n"
         "rule add iif {1} lookup 100\n",
         kBorderTunName, uplink);
