@@ -57,9 +57,23 @@ TEST(ZoneTest, FaultTakesWholeProcessesAndTheLeader) {
   }
   EXPECT_THAT(names, ElementsAre("controller-0", "border-1", "host-2"));
   EXPECT_THAT(context->layout.agents[1].host_names, ElementsAre("host-2", "host-3"));
-  const proto::ApplyRequest request = make_region_manifest(*context);
+  const proto::ApplyRequest request = make_region_manifests(*context).at(0);
   EXPECT_EQ(request.hosts(1).zone(), "zone-0");
   EXPECT_EQ(request.hosts(2).zone(), request.borders(1).zone());
+}
+
+TEST(ManifestTest, DeclaresALargeRegionInSeveralRequests) {
+  const auto context = make_run_context(
+      {.scenario_text =
+           "duration: 1s\ntopology: {borders: 1, hosts: 100, tenants: [{name: shop, count: 100, "
+           "vms: 70000}]}\ntraffic: [{name: a, tenants: shop, rate: 1}]\n"});
+  ASSERT_TRUE(context) << context.error().message;
+
+  const std::vector<proto::ApplyRequest> requests = make_region_manifests(*context);
+
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_EQ(requests[0].hosts_size(), 100);
+  EXPECT_EQ(requests[0].vms_size() + requests[1].vms_size(), context->plan.initial_vm_count);
 }
 
 const std::string kEvacuation = make_zone_scenario(R"(faults:

@@ -86,7 +86,8 @@ std::string get_host_name(std::uint32_t host) {
   return fmt::format("host-{}", host);
 }
 
-proto::ApplyRequest make_region_manifest(const RunContext& context) {
+std::vector<proto::ApplyRequest> make_region_manifests(const RunContext& context) {
+  constexpr int kMaxVmsPerRequest = 64'000;
   const Plan& plan = context.plan;
   proto::ApplyRequest request;
   if (plan.scenario.settings) {
@@ -102,10 +103,14 @@ proto::ApplyRequest make_region_manifest(const RunContext& context) {
   for (std::uint32_t gateway = 0; gateway < plan.gateways.size(); ++gateway) {
     *request.add_gateways() = make_gateway(plan, gateway, 0);
   }
+  std::vector requests{std::move(request)};
   for (std::uint32_t vm = 0; vm < plan.initial_vm_count; ++vm) {
-    *request.add_vms() = make_vm(context, vm);
+    if (requests.back().vms_size() == kMaxVmsPerRequest) {
+      requests.emplace_back();
+    }
+    *requests.back().add_vms() = make_vm(context, vm);
   }
-  return request;
+  return requests;
 }
 
 proto::ApplyRequest make_fault_manifest(const RunContext& context, std::size_t fault_index) {

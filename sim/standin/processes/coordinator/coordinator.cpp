@@ -80,7 +80,9 @@ class Coordinator {
                               api::ApiClient::create(client_context, {.retry_timeout = 30s}));
     fmt::print(stderr, "declaring {} hosts, {} gateways and {} VMs, probes included\n",
                plan_.scenario.host_count, plan_.gateways.size(), plan_.initial_vm_count);
-    BLOCKNAT_RETURN_IF_ERROR(api_client.apply(make_region_manifest(context_)));
+    for (const proto::ApplyRequest& request : make_region_manifests(context_)) {
+      BLOCKNAT_RETURN_IF_ERROR(api_client.apply(request));
+    }
     BLOCKNAT_RETURN_IF_ERROR(
         start_nodes(CommandType::StartBorders, fmt::format("{} borders", layout.borders.size())));
     BLOCKNAT_RETURN_IF_ERROR(start_nodes(CommandType::StartAgents,
