@@ -80,3 +80,8 @@ wrong cause: in the next full run, the stalls were still 5 to 26%, nearly all of
 `test_flood_at_one_address_freezes_no_other_gateway[user-space]` lost 1 of 100 replies at a load average of 120, and passed 6 of 6 alone. The first guess, that the queries
 start before the first limit has emptied the queue, was wrong: none of 216 early queries was lost. With three such tests on four CPUs, 16 of 18 lost 3 to 33 later replies.
 The second guess, that a paused flood loses its limit, was not the cause either: a border dropped the queries ([N576](../bugs/borders/N576-flood-drops-first-packets.md)).
+
+## A stall of a border in the reassignment scenarios
+
+One stall of 130 ms of a working border made `reassignment-after-release` refuse 11 to 13% as `pool_exhausted` at 2 or 4 s, and nothing at 7 or 9 s. `reassignment-after-revocation` refused
+15 to 17% after one at 8 or 11 s, and nothing at 3 or 14 s. The probable cause is that UDP holds and probations stop until probes have cleared a failed border (S10), for which the scenarios have no slack.

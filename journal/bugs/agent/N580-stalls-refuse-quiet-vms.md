@@ -21,3 +21,13 @@
 
 **Tried without a gain**, on throttled agents, 14 to 20 runs each: a first limit of a quarter,
 and counting the time of a tunnel read toward the delay of the SYNs.
+
+**Measured** with 4 to 7 clusters on four CPUs of a busy machine. One random process was stopped for 50 to 400 ms about every 0.6 s, and a quarter of them for 5 to 40 ms about every 70 ms.
+
+| Failed runs of the test | Before | After |
+| --- | --- | --- |
+| Borders | 5 of 8 | 0 of 42 |
+| Hosts | 4 of 20 | 2 of 42 |
+
+No quiet connection was refused afterward. The two failures refused 2 and 4 connections of the heavy VMs 4 s after their flood, probably because its retransmitted SYNs still arrived.
+With stalls of at most 200 ms about once a second, the hosts passed 42 of 42.

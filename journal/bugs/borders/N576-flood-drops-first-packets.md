@@ -10,3 +10,6 @@ that the queries were lost, not the replies.
 **Fix.** A border drops first packets only while it has one in every 64 packets, which is the condition for refusals too.
 
 The guessed defect existed as well, as `FloodLimiterTest.PulsedFloodSparesAnotherAddress` shows. A limit now relaxes only after 750 ms without a queue.
+
+**Measured** with three copies on four CPUs: 5 of 6 runs failed before, and 5 of 24 afterward, with 1 or 2 lost exchanges. In the one that was examined, the starved borders had
+discarded their expired queues, which is [a documented limit](../../../docs/borders.md#limits).
