@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "state/resources/underlay.h"
@@ -299,6 +300,20 @@ TEST_F(BorderSelectionTest, RepliesThatAreLaterThanAnOwnStallExplainsAreCongesti
     current_time += 120ms;
   }
   EXPECT_TRUE(core->get_borders().is_congested());
+}
+
+// An expected failure: the bug is open.
+TEST_F(BorderSelectionTest, RequestsARelayAfterTwoBordersHaveStalledOnce) {
+  probe_delay = 200ms;
+  send_traffic(500ms);
+  probe_delay = 0s;
+  const Endpoint border = send_traffic(1s);
+  path_checks.clear();
+
+  border_replies.erase(border);
+  send_traffic(2s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(path_checks.empty()) << "N593", "N593");
 }
 
 TEST_F(BorderSelectionTest, UsesDrainedBorderOnlyIfNoOtherForwards) {

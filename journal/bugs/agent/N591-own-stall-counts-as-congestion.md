@@ -7,6 +7,6 @@ times more slowly and requested no relay, so a partition from one border could l
 
 **Fix.** The last stall counts toward no round trip. Only the last one is subtracted, so an agent that is stalled repeatedly and falls behind still slows its probes.
 
-**Limit.** Two borders that stall within 5 s of each other still count as congested, as the manual says.
+**Limit.** Two borders that stall within 5 s of each other still count as congested ([N593](N593-two-stalled-borders-suspend-relays.md)).
 
 **Tests.** `OwnStallWithUnreadProbeRepliesIsNoCongestion` fails without the fix. `RepliesThatAreLaterThanAnOwnStallExplainsAreCongestion` checks the other side.
