@@ -2,7 +2,7 @@
 
 Independent testers, all models, wrote a script for some of them, outside this repository. Another model ran each script and variant once at commit 05f14e14,
 on two CPUs of a busy machine. All 29 runs passed. One script needs three CPUs, so a copy let its sender and its probe share one; that copy still fails with 0.2.0's daemons.
-A dash means that there is no script, or that its benchmark was not repeated. States and costs are from the linked notes.
+The 27 others passed again at commit 0f5d3678. A dash means that there is no script, or that its benchmark was not repeated. States and costs are from the linked notes.
 
 ## A reply reached another VM
 
