@@ -30,7 +30,8 @@ void query_reload(ApiContext& context, bool starts_reload, const Request& reques
   const auto& host = context.require_resource<proto::Host>(request.name);
   proto::DiagnosticsRequest query;
   if (starts_reload) {
-    query.set_reload_id(generate_nonce() | 1U);
+    // The query of an attempt that has timed out can reach the agent after that of its retry.
+    query.set_reload_id(request.id != 0 ? request.id : generate_nonce() | 1U);
     spdlog::info("reload of host={} requested by {}", host.name(),
                  request.peer.value_or(PeerIdentity()).name);
   }

@@ -118,6 +118,25 @@ def test_cli_reloads_hosts_in_order_and_reports_each_outcome(cluster, config_pat
     assert_connected(*connection)
 
 
+def test_late_attempt_of_a_reload_request_starts_no_second_handover(cluster):
+    api, path = ApiSession(cluster), "/v1/hosts/host-0/reload"
+
+    def try_request(request_id):
+        """Returns None while the agent has no session."""
+        api.connection.request("POST", path, headers={"blocknat-request-id": request_id})
+        response = api.connection.getresponse()
+        status = json.load(response)
+        return status if response.status == 200 else None
+
+    reload_id = wait_until(lambda: try_request("1"))["id"]
+    wait_until(lambda: api.send_request("GET", path, expected_status=None).get("state") == "succeeded", 60)
+
+    status = wait_until(lambda: try_request("1"))
+
+    assert (status["id"], status["state"]) == (reload_id, "succeeded")
+    assert wait_until(lambda: try_request("2"))["id"] != reload_id
+
+
 def test_reload_needs_an_admin_and_a_running_agent(cluster):
     for role in ("agent", "viewer", "orchestrator"):
         ApiSession(cluster, role, "host-0").send_request("POST", "/v1/hosts/host-0/reload", expected_status=403)
