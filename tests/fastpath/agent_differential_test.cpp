@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/flow/tcp_state_machine.h"
 #include "io/clock.h"
 #include "packet/build.h"
 #include "packet/checksum.h"
@@ -176,6 +177,39 @@ auto list_flows(const nat::Translator& translator) {
   return flows;
 }
 
+/// CollisionDetector reacts if a stale segment acknowledges another connection on its public port.
+/// Which connections share a port differs between the agents, so for this one inbound packet, such
+/// a connection gets another public address.
+void send_without_collisions(AgentUnderTest& agent, const SentPacket& packet) {
+  std::vector<flow::Flow*> records;
+  if (ParsedPacket parsed;
+      parse_packet(packet.bytes, parsed) == ParseStatus::Ok && parsed.kind == PacketKind::Tcp) {
+    const auto& tcp = view_header<TcpHeader>(&packet.bytes[parsed.ip_header_length]);
+    records = agent.list_port_records(parsed.destination.port);
+    const bool has_own_flow = std::erase_if(records, [&](const flow::Flow* record) {
+                                return record->protocol == IpProtocol::Tcp &&
+                                       Endpoint{Ipv4Address(record->remote_address),
+                                                record->remote_port} == parsed.source;
+                              }) != 0;
+    std::erase_if(records, [&](const flow::Flow* record) {
+      const flow::TcpConnection connection = flow::unpack_connection(*record);
+      return !has_own_flow || record->protocol != IpProtocol::Tcp ||
+             !flow::is_live(connection.state) ||
+             !is_sequence_between(tcp.acknowledgment.get(),
+                                  connection.remote.acknowledgment - kMinTcpHistory,
+                                  connection.vm.end);
+    });
+  }
+  const auto toggle_addresses = [&] {
+    for (flow::Flow* record : records) {
+      record->public_address ^= 1U;
+    }
+  };
+  toggle_addresses();
+  agent.send_from_border(packet.lease_id, packet.bytes);
+  toggle_addresses();
+}
+
 /// Connections that mostly behave, with stray, corrupt and out-of-window packets among them.
 class DifferentialRun {
  public:
@@ -205,8 +239,8 @@ class DifferentialRun {
       SentPacket converted = mapping_.convert_packet(original);
       shifted_reply_count += reference_shifts.add_shift(original.bytes) ? 1 : 0;
       accelerated_shifts.add_shift(converted.bytes);
-      reference.send_from_border(original.lease_id, original.bytes);
-      accelerated.send_from_border(converted.lease_id, converted.bytes);
+      send_without_collisions(reference, original);
+      send_without_collisions(accelerated, converted);
     }
     std::vector<SentPacket> expected;
     ASSERT_NO_FATAL_FAILURE(compare_sent_packets(packet, expected))

@@ -1,6 +1,7 @@
 #include "tests/fastpath/agent_under_test.h"
 
 #include "agent/flow/table.h"
+#include "agent/nat/flow_tables.h"
 #include "io/clock.h"
 
 namespace blocknat::fastpath {
@@ -114,6 +115,24 @@ flow::Flow* AgentUnderTest::find_flow(nat::VmIndex vm_index, Endpoint client, En
   return flow::find_flow<flow::Direction::Outbound>(context, *view.state)
              ? flow::find_record(context, context.slot)
              : nullptr;
+}
+
+std::vector<flow::Flow*> AgentUnderTest::list_port_records(std::uint16_t public_port) {
+  std::vector<flow::Flow*> records;
+  for (const nat::VmIndex index : translator_indexes_) {
+    for (const std::uint32_t table : {0U, 1U}) {
+      for (flow::Bucket& bucket :
+           std::span(store_.find_table(index, table),
+                     store_.find_state(index)->tables.get_bucket_count(table))) {
+        nat::visit_used_records(bucket, [&](std::uint32_t record_index) {
+          if (bucket.flows[record_index].public_port == public_port) {
+            records.push_back(&bucket.flows[record_index]);
+          }
+        });
+      }
+    }
+  }
+  return records;
 }
 
 void AgentUnderTest::set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server,

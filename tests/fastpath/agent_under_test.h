@@ -65,6 +65,8 @@ class AgentUnderTest final : private nat::TranslatorSink {
   /// Returns null if the flow does not exist.
   flow::Flow* find_flow(nat::VmIndex vm_index, Endpoint client, Endpoint server,
                         IpProtocol protocol = IpProtocol::Tcp);
+  /// Returns the records of both VMs that have `public_port`.
+  std::vector<flow::Flow*> list_port_records(std::uint16_t public_port);
   /// Makes the last packet of that flow `age` old, if the flow exists. `age` may be negative.
   void set_flow_age(nat::VmIndex vm_index, Endpoint client, Endpoint server, Duration age,
                     IpProtocol protocol = IpProtocol::Tcp);
