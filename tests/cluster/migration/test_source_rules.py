@@ -7,7 +7,9 @@ import socket
 import pytest
 
 from api_session import ApiSession
+from attachments import UdpFlow
 from dev_cluster import wait_until
+from host_rules import assert_kernel_forwards
 from migrating_guests import EchoFlow, GuestFlows
 from tcp_pairs import SERVER_ADDRESS, TcpServer, assert_bulk_transfer_is_intact, assert_connected
 
@@ -41,6 +43,17 @@ class Gateway:
     def open_pairs(self, server, count=1):
         """A busy machine may delay a grant until the connection is refused."""
         return [wait_until(lambda: self.try_connection(server), 60) for _ in range(count)]
+
+    def open_direct_pair(self, server):
+        """Returns a connection of a new VM on host-0 that is behind no switch."""
+        name = f"{self.guest.name}-direct"
+        self.cluster.apply_manifest(vms=[{"name": name, "gateway": self.name, "host": "host-0", "address": "10.0.0.6"}])
+        flow = UdpFlow(self.cluster, self.cluster.create_socket(name, socket.SOCK_DGRAM))
+        wait_until(flow.passes_both, 60)
+        assert_kernel_forwards(self.cluster, flow)
+        client = self.cluster.create_socket(name)
+        client.connect(server.listener.getsockname())
+        return client, server.listener.accept()[0]
 
     def list_sources(self, pairs):
         return {self.addresses.index(server_end.getpeername()[0]) for _, server_end in pairs}
@@ -89,10 +102,16 @@ def test_rule_holds_through_a_crash_a_migration_and_a_reload(region):
         assert gateway.list_sources(pairs + flows.tcp_pairs) == {2}
         assert guest.open_udp_flow().public_endpoint[0] == EchoFlow(guest).public_endpoint[0] == gateway.addresses[2]
 
+    # `guest` is behind a switch, so its replies stop 0.8 s after the agent does.
+    direct_pair = gateway.open_direct_pair(server)
+    assert gateway.list_sources([direct_pair]) == {2}
+    assert [status["state"] for status in cluster.get_json("host", "reload", "host-0")] == ["succeeded"]
+    assert_rule_holds()
+
     cluster.run_cli("dev", "kill", "host-0")
     try:
         if region.packet_path == "kernel":
-            assert_connected(pairs[0])
+            assert_connected(direct_pair)
             # The kernel program has free ports, but only on other addresses.
             wait_until(lambda: is_refused(guest, server), description="a refusal without the agent")
     finally:

@@ -165,6 +165,7 @@ class MigrationRegion:
         self.hosts = [f"host-{index}" for index in range(host_count)]
         self.stack = contextlib.ExitStack()
         self.guest_count = 0
+        cluster.has_fast_path = packet_path == "kernel"
         manifest = {"gateways": [gateway | gateway_fields for gateway in REGION["gateways"]],
                     "settings": settings or {}}
         region_path = cluster.directory / "region.json"
