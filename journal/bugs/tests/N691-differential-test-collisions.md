@@ -10,4 +10,6 @@ Other seeds have such segments too.
 **Fix.** For that one packet, the test changes the public address of the other connection's record. Every packet is still sent and compared. The product is unchanged,
 and `tests/agent/nat` covers collisions.
 
+**Evidence.** With the shared port forced, 3 of 3 runs failed with the reported bytes, and 12 of 12 passed with the fix. Unforced, 661 of 661 passed, of which 4 had the collision.
+
 **Cost.** A scan of the tables for each inbound segment.
