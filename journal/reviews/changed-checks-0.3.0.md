@@ -1,6 +1,6 @@
 # Changed checks: release 0.3.0
 
-A model that wrote none of them reviewed the changes of existing tests and checkers in `05f14e14..b4aaff67`. It ran the audit's check on planted violations, and only read the others.
+A model that wrote none of them reviewed the changes of existing tests and checkers in `05f14e14..de1d2506`. It ran the audit's check on planted violations, and only read the others.
 
 | Commit | Check | Change | Verdict |
 | --- | --- | --- | --- |
@@ -16,3 +16,6 @@ A model that wrote none of them reviewed the changes of existing tests and check
 | 84455465 | Audit, `traffic.py` | Waits for the server's TCP socket (N592) | As strict: only the start changes |
 | 2dd612e2, b76ecf0b, b4aaff67 | `test_api.py`, `test_scoped_roles.py`, `test_upgrade.py` | Cover the new route, filter and key | Stricter |
 | 65fcc02e | `test_flow_log_has_the_flows_of_the_threads…` | Also compares counts | Stricter |
+| b4aaff67 | Deterministic simulation, a swap of the gateways' addresses | Exempts the flows of every swapped address, and no longer of the first only | As strict: only the new runs with source rules have a second address |
+| a2f0e44f, abdd24d4 | `OverloadGuardTest`, `ZoneTest` | Follow changed interfaces | As strict |
+| b5bb9bc5 | Scenarios `deployed-faults` and `grown`, which the CI does not run | The rate rises for 20 s, and the warm-up is 10 s longer, because a start at the full rate overloaded the region | **An easier workload.** The faults, the measured rate and the limits are unchanged, but these two no longer test a start at the full rate, and the warm-up has 65 s at that rate instead of 75 |
