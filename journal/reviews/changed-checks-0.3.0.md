@@ -19,3 +19,5 @@ A model that wrote none of them reviewed the changes of existing tests and check
 | b4aaff67 | Deterministic simulation, a swap of the gateways' addresses | Exempts the flows of every swapped address, and no longer of the first only | As strict: only the new runs with source rules have a second address |
 | a2f0e44f, abdd24d4 | `OverloadGuardTest`, `ZoneTest` | Follow changed interfaces | As strict |
 | b5bb9bc5 | Scenarios `deployed-faults` and `grown`, which the CI does not run | The rate rises for 20 s, and the warm-up is 10 s longer, because a start at the full rate overloaded the region | **An easier workload.** The faults, the measured rate and the limits are unchanged, but these two no longer test a start at the full rate, and the warm-up has 65 s at that rate instead of 75 |
+| 456f18a1 | `agent_differential_test.cpp` | Hides another connection from a stale segment that acknowledges it (N691) | The old test was wrong, because the two agents choose different ports. Every packet is still compared. It no longer meets collisions, which `tests/agent/nat` covers without the kernel program |
+| 51b03f87 | `test_rule_holds_through_a_crash…` | Checks the dead agent's forwarding with a VM behind no switch, and adds a reload (N692) | The old test was wrong: by P1, replies behind a switch stop soon after the agent. Otherwise stricter |
