@@ -43,6 +43,8 @@ nothing, so it is off by default and the results name it. The gain of the three 
 A border whose network loses part of its packets keeps its share of the replies as long as one hello in six arrives. The router
 knows only up and down. Draining such a border is left to the operator.
 
+With compression, release 0.1.0 passed `peak-faults.yaml` three times on 93 machines at 1.51 million connections/s, with user-space agents.
+
 ## 3,000 agents on one machine
 
 The agents' CPUs are saturated, and the profile is flat: half kernel, half user space, with no function above 4% but the context switch.
@@ -90,3 +92,46 @@ Neither fits 32 cores. One run each of 12 and 24 hosts at 500 connections/s, on 
 Each controller and border needs its own machine, and the routers about one core per 30,000 connections/s. That makes about 620 and 1,050 cores.
 A sixteenth of the first region (one border, 188 hosts, 42 cores) comes first. It shows what the network carries without the NAT, and
 whether the simulator's single threads around one border carry 710,000 packets/s.
+
+## Runs
+
+Six clusters of 38 to 966 cores took 644 core-hours. Machines were chosen by steal time, which moved within minutes. Every run is listed, and none passed all its expectations.
+
+Without the NAT, iperf3 between one machine and three, in both directions, lost nothing at 170 MB/s, up to 4% at 300 MB/s and up to 16% at 450 MB/s. A border
+needs about 100 MB/s after compression. `--nat none` runs only on one machine, so only profiles show that the simulated hops are the limit.
+
+| Hosts; borders | Offered/s | Result |
+| --- | --- | --- |
+| 188; 1 | 94,000 and 57,000 | Collapsed. The switch's one receiver saturated, and NAPI threads took 2.9 of a host machine's 8 cores. |
+| 562; 3 | 283,000 | Did not start: [N610](../bugs/agent/N610-permanent-neighbor-erased.md). The second attempt collapsed at its cold start. |
+| 562; 3 | 141,000 | 58% refused, and 22 broken flows, probably as in N611 and N613. |
+| 3,000; 16 | 1,510,000 | Held 1.09 million in the ramp, then refused most: [N611](../bugs/borders/N611-slow-path-refuses-the-region.md), [N612](../bugs/borders/N612-rate-reports-overload-a-border.md). |
+| 3,000; 16 | 755,000 | The same: 50 million refused, without a violation. The killed zone returned 50 s late, because the simulator detached its programs in turn. |
+| 3,000; 16, with those two fixed | 1,510,000 | Collapsed at 1.2 million. Stopped. |
+| The same | 755,000 | No refusal or failure before the faults. Then 1,256 broken flows and 0.02% failed: [N613](../bugs/borders/N613-relay-moves-requests-to-user-space.md). |
+| 3,000; 32, with that fixed | 1,510,000, twice | Held the rate for 15 s, then [N614](../bugs/borders/N614-overload-spreads-by-false-notices.md). Stopped. |
+| The same | 1,010,000 | 341 broken flows, and 2 `corrupt_packets`. |
+| 3,000; 16 | 378,000 | No violation, and 0.001% of the survivors' connections failed. The reply gap and the hosts' recovery missed their limits. |
+| 10,000; 48 | 2,010,000 | Did not start: the declaration exceeded the API's limit. The second attempt met [N615](../bugs/borders/N615-slow-border-limits-the-region.md). Stopped. |
+| The same | 503,000 | No violation. The warm-up refused 9%. With 406,000 leases instead of 2 million, all hosts were in sync 8.4 s after the restart. |
+| 3,333; 16 | 168,000 | Only the convergence missed its limit. It had as many hosts per machine as the run above. |
+
+A broken flow here had no reply to its retransmissions, seven or eight packets in all, when the run ended. Those at 1,010,000 were not traced. They coincide with borders that lost their routers' hellos, and are probably N614.
+
+The two corrupt packets decode like ICMP errors that quote an outbound packet. They came within two seconds of two borders' loss of their default routes. The inferred cause is a "network unreachable" of the
+border's kernel, sent just as the route returned. A deployed border routes those to its daemon, which drops them, and the simulator now has that route too. It was not reproduced.
+
+## What was removed
+
+The largest cost was the simulator's own. On several machines, each hop now runs in its sender's thread, and a border's switch and router port have four threads each.
+A machine of 63 hosts had needed about 6.5 cores while it collapsed at 0.6 of their rate, and now needs 3.7 at half of it. A border's machine went from collapsing at 57,000 connections/s
+to carrying about 70,000. These changes were not measured separately.
+
+The NAT's largest cost is the hosts' kernel programs: 41 µs per connection, with 62 hosts sharing a machine's caches. It was not reduced.
+
+## Wrong guesses
+
+- The network would be the limit, as before. It was the CPU time of the simulated hops: 6 to 14 µs per packet at a border, of which the XDP programs take 0.6.
+- A rehearsal with 12 hosts would do. It hid the size of the declaration, and every effect of the number of hosts.
+- One slow machine in a hundred would cost a hundredth. Four different mechanisms spread it to the whole region.
+- Twice the borders would carry twice the rate. They also double the chance of a starved one.
