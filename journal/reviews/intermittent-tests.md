@@ -85,3 +85,18 @@ The second guess, that a paused flood loses its limit, was not the cause either:
 
 One stall of 130 ms of a working border made `reassignment-after-release` refuse 11 to 13% as `pool_exhausted` at 2 or 4 s, and nothing at 7 or 9 s. `reassignment-after-revocation` refused
 15 to 17% after one at 8 or 11 s, and nothing at 3 or 14 s. The probable cause is that UDP holds and probations stop until probes have cleared a failed border (S10), for which the scenarios have no slack.
+
+## Before 0.3.0
+
+Six passes of the `process` stage ran with 5 to 10 times the CI's CPU waits, five of them with [injected stalls](../bugs/tests/N680-simulated-borders-stall-a-cpu.md). They failed 3, 5, 6, 1, 2 and 1 of about 1,550 tests.
+`two-heavy-vms` and `test_answered_dns_queries_do_not_exhaust_the_address` failed in four and three of them. Both need their full rate, so they fail on starved CPUs. They are unchanged.
+
+Two changes would have made the CI pass more often. I rejected both, because each loosens a check:
+
+| Test | Sensitivity | Rejected change |
+| --- | --- | --- |
+| `reassignment-after-release` and `-revocation` | One border stall of 80 to 130 ms at the wrong time pauses the holds (S10), and the second VM is refused. | Starting that VM 4 s later passed 8 of 8 such runs, but would not notice a release that is 4 s late. |
+| The audit's `degradation` | A starved agent can discard all five attempts of a flow, which fails `check_refusals`. It did in 1 of 11 overloads on a busy machine. | Exempting starved agents hides two of the planted violations. |
+
+A second model read the 20 test files that changed most between 0.2.0 and 249c0328, and found no loosened assertion. It did not reach most moved fixtures.
+It noted that no unit test calls `add_backup_routes`, and that `IgnoresAnOlderOrEmptyState` and the crash after a complete upgrade are gone.
