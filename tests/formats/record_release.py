@@ -29,8 +29,11 @@ MANIFEST = {
     "vm_limits": [{"name": "crawler", "max_connection_rate": 50}],
     "gateways": [{"name": "blog", "tenant": "other", "address_pool": "public", "address_count": 2,
                   "max_bandwidth_per_vm": "100Mbit", "exempt_destinations": [MAIL_RULE],
+                  "mapping": "endpoint_independent",
                   "tenant_rules": {"denied_destinations": [{"address": "192.0.2.0/24"}]}}],
 }
+SOURCE_RULE_PATCH = {"addresses": ["203.0.113.1", "203.0.113.2"],
+                     "source_rules": [{"addresses": ["203.0.113.2"], "destinations": [{"address": "192.0.2.0/24"}]}]}
 
 
 def create_usage(cluster):
@@ -55,6 +58,7 @@ def build_history(cluster):
     wait_until(lambda: cluster.get_status().get("ready") and cluster.get_lease_ids() - revoked_lease_ids, timeout=60)
     cluster.apply(MANIFEST)
     admin.run_cli("patch", "host", "host-0", "--patch", '{"zone": "a"}')
+    admin.run_cli("patch", "gateway", "shop", "--patch", json.dumps(SOURCE_RULE_PATCH))
     create_usage(cluster)
     admin.run_cli("certificate", "revoke", "viewer", "alice")
     cluster.wait_until_healthy()
