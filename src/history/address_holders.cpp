@@ -2,17 +2,23 @@
 
 #include <spdlog/spdlog.h>
 
+#include "history/former_gateways.h"
 #include "state/snapshot_parts.h"
 
 namespace blocknat::history {
 namespace {
 
 using Holders = std::map<HolderKey, Holder>;
+/// Returns null if the history does not declare the deleted gateway.
+using GatewayFinder = std::function<const proto::Gateway*(GatewayId)>;
 
 /// Extends the holders' periods. Its work is proportional to the changes of the address.
 class HolderCollector {
  public:
-  HolderCollector(PortTracker& tracker, Holders& holders) : tracker_(tracker), holders_(holders) {}
+  HolderCollector(PortTracker& tracker, Holders& holders, GatewayFinder find_deleted_gateway)
+      : tracker_(tracker),
+        holders_(holders),
+        find_deleted_gateway_(std::move(find_deleted_gateway)) {}
 
   void add_state(std::int64_t start_unix_ms, std::int64_t end_unix_ms) {
     for (const std::uint16_t first_port : tracker_.take_changed_blocks()) {
@@ -36,7 +42,11 @@ class HolderCollector {
   std::vector<Holder*> start_periods(const PortLease& lease, std::int64_t unix_ms) {
     const ResourceSet& resources = tracker_.get_resources();
     HolderKey key;
-    if (const auto* gateway = resources.get_gateways().find_by_uid(lease.gateway_id.get_value())) {
+    const auto* gateway = resources.get_gateways().find_by_uid(lease.gateway_id.get_value());
+    if (gateway == nullptr) {
+      gateway = find_deleted_gateway_(lease.gateway_id);
+    }
+    if (gateway != nullptr) {
       key.tenant = gateway->tenant();
       key.gateway = gateway->name();
     }
@@ -62,6 +72,7 @@ class HolderCollector {
 
   PortTracker& tracker_;
   Holders& holders_;
+  GatewayFinder find_deleted_gateway_;
   std::map<std::uint16_t, std::vector<Holder*>> holders_by_block_;
   /// Of the states so far.
   std::int64_t end_unix_ms_ = INT64_MIN;
@@ -127,6 +138,7 @@ AddressHolders find_address_holders(const std::filesystem::path& directory, Ipv4
   AddressHolders result;
   SearchBudget budget(limits.max_bytes);
   std::uint64_t last_index = 0;
+  std::map<GatewayId, std::optional<proto::Gateway>> deleted_gateways;
   for (const SegmentPeriod& segment : select_segments(files, interval, result.gaps)) {
     // A query from the truncation time must get further.
     if ((budget.is_exhausted() || result.holders.size() >= limits.max_holder_count) &&
@@ -135,7 +147,14 @@ AddressHolders find_address_holders(const std::filesystem::path& directory, Ipv4
       break;
     }
     PortTracker tracker(address);
-    HolderCollector collector(tracker, result.holders);
+    HolderCollector collector(tracker, result.holders, [&](GatewayId gateway_id) {
+      const auto [entry, is_new] = deleted_gateways.try_emplace(gateway_id);
+      std::optional<proto::Gateway>& gateway = entry->second;
+      if (is_new) {
+        gateway = find_former_gateway(directory, gateway_id, segment.file.start_unix_ms);
+      }
+      return gateway ? &*gateway : nullptr;
+    });
     if (const Status status =
             replay_segment(segment, interval, tracker,
                            std::bind_front(&HolderCollector::add_state, &collector), result.gaps);

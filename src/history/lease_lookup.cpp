@@ -1,5 +1,6 @@
 #include "history/lease_lookup.h"
 
+#include "history/former_gateways.h"
 #include "history/former_vms.h"
 
 namespace blocknat::history {
@@ -11,6 +12,7 @@ void add_match(const ResourceSet& resources, const PortLease& lease, std::uint16
   match.first_port = lease.key.first_port;
   match.port_count = lease.block_size;
   match.host_id = lease.host_id;
+  match.gateway_id = lease.gateway_id;
   match.owner_id = find_port_owner(lease, port);
   if (const auto* gateway = resources.get_gateways().find_by_uid(lease.gateway_id.get_value())) {
     match.gateway = gateway->name();
@@ -78,6 +80,7 @@ LookupResult look_up_leases(const std::filesystem::path& directory, const Lookup
     }
   }
   find_former_vms(directory, query, result.leases);
+  name_former_gateways(directory, query.end_unix_ms, result.leases);
   return result;
 }
 

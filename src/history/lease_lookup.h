@@ -23,6 +23,7 @@ struct LeaseMatch {
   std::uint16_t first_port = 0;
   std::uint32_t port_count = 0;
   HostId host_id;
+  GatewayId gateway_id;
   std::string tenant;
   std::string gateway;
   std::string host;

@@ -71,6 +71,20 @@ TEST_P(AddressHoldersTest, NamesAVmThatWasDeletedBeforeThePeriod) {
   EXPECT_THAT(list_holders(400, 600), ElementsAre("acme/host-0/vm-0 400-500"));
 }
 
+TEST_P(AddressHoldersTest, NamesTheTenantOfAGatewayThatWasDeletedBeforeThePeriod) {
+  grant_block(1, 100, {get_vm_id("vm-0")});
+  commit_manifest("delete: [{kind: vm, name: vm-0}, {kind: gateway, name: shop}]", 200);
+  commit_manifest("gateways: [{name: shop, tenant: successor, addresses: [203.0.113.77]}]", 300);
+  free_block(500);
+
+  EXPECT_THAT(list_holders(400, 600), ElementsAre("acme/host-0/vm-0 400-500"));
+  EXPECT_THAT(list_holders(60, 600), ElementsAre("acme/host-0/vm-0 100-500"));
+  const LeaseMatches matches = look_up_leases(options.directory, {kEndpoint, 400, 400}).leases;
+  ASSERT_EQ(matches.size(), 1U);
+  EXPECT_EQ(matches.begin()->second.gateway, "shop");
+  EXPECT_EQ(matches.begin()->second.tenant, "acme");
+}
+
 TEST_P(AddressHoldersTest, TruncatedSearchesCoverThePeriodInTurn) {
   declare_neighbor(50);
   for (std::int64_t unix_ms = 100; unix_ms < 1000; unix_ms += 100) {

@@ -4,6 +4,7 @@
 #include "api/server/routes.h"
 #include "api/timestamp.h"
 #include "history/address_holders.h"
+#include "history/former_gateways.h"
 #include "history/former_vms.h"
 #include "history/history_recorder.h"
 #include "history/lease_lookup.h"
@@ -129,6 +130,7 @@ class HistoryRoutes {
         history::LookupResult extended_result = result;
         history::find_former_vms(directory, {endpoint, current_unix_ms, current_unix_ms},
                                  extended_result.leases);
+        history::name_former_gateways(directory, current_unix_ms, extended_result.leases);
         return extended_result;
       };
       start_query(
