@@ -141,7 +141,6 @@ FlowCount count_selected_flows(const VmScope& scope, const AgentResponses& resul
     }
     return total;
   }
-  total.is_lower_bound |= !result.unanswered_hosts.empty();
   for (const auto& [host_id, response] : result.responses) {
     if (response.has_matching_flow_count()) {
       total.count += response.matching_flow_count();
@@ -183,6 +182,8 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
                 json::array flows = encode_flows(scope, result, limit);
                 const FlowCount total = count_selected_flows(scope, result);
                 const bool is_truncated = total.is_lower_bound || flows.size() < total.count;
+                const bool has_unsearched_hosts =
+                    scope.filter.has_flow_destination() && !result.unanswered_hosts.empty();
                 json::array warnings = describe_unanswered_hosts(context.get_resources(), result);
                 for (const auto& [attachment_id, entry] : scope.vms) {
                   if (const proto::Move* move =
@@ -190,13 +191,20 @@ void query_flows(ApiContext& context, std::size_t limit, const Responder& respon
                     warnings.emplace_back(describe_switched_move(*move));
                   }
                 }
+                if (has_unsearched_hosts) {
+                  warnings.emplace_back(
+                      fmt::format("the answer is incomplete: {} host(s) did not answer, and may "
+                                  "have flows to the destination",
+                                  result.unanswered_hosts.size()));
+                }
                 if (is_truncated) {
                   warnings.emplace_back(fmt::format(
                       "showing {} of {}{} flows; select a VM, host or gateway, or raise the limit",
-                      flows.size(), total.is_lower_bound ? "at least " : "", total.count));
+                      flows.size(), total.is_lower_bound || has_unsearched_hosts ? "at least " : "",
+                      total.count));
                 }
                 return {{"flows", std::move(flows)},
-                        {"truncated", is_truncated},
+                        {"truncated", is_truncated || has_unsearched_hosts},
                         {"warnings", std::move(warnings)}};
               });
 }

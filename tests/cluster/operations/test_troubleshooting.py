@@ -123,3 +123,18 @@ def test_flows_to_a_destination_are_found_among_more_than_the_limit(cluster):
                                ("example.com", "example.com"), ("192.0.2.1/24", "192.0.2.1/24")]:
         rejection = cluster.run_cli("flows", "--destination", destination, check=False)
         assert rejection.returncode != 0 and "destination: " in rejection.stderr and cause in rejection.stderr
+
+
+def test_flows_to_a_destination_are_reported_as_incomplete_while_a_host_is_paused(cluster):
+    cluster.run_cli("dev", "pause", "host-0")
+
+    def list_flows():
+        result = cluster.get_json("flows", "--destination", "192.0.2.0/24")
+        return result if result["truncated"] else None
+
+    result = wait_until(list_flows)
+
+    assert result["flows"] == []
+    [host_warning, answer_warning] = result["warnings"]
+    assert "host-0" in host_warning
+    assert answer_warning.startswith("the answer is incomplete: ")
