@@ -50,6 +50,7 @@ Stalls took the limit below the rate of quiet VMs, which now have a limit of the
 
 - **Quiet tenants' p99** is 11 to 56 times the unloaded one, against a target of 2. The controller finds the capacity by filling the queue, and
   all VMs share that queue. The throttle also makes one packet cost about 75 us. Queues per VM before the worker would be needed.
+  `QueueStaysShortOnceTheLimitHasSettled` expects that failure. The other cases have no test.
 - **Goodput** of a host at four times its capacity is 85 to 88%, because a refusal has a cost too.
 - **A queue that a node cannot see**, such as a switch's, or the simulator's fabric before a kernel border, starts no limit. Receive drops and
   link speeds of a real NIC were not tested. The rings of vhost-user start none either, although that path enforces every limit.

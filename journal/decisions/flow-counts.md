@@ -32,7 +32,7 @@ On a machine with a load average near 100, in a dev cluster with one host:
   The noise exceeds the cost. The other paths' cost was not measured.
 - With 100,000 flows and a reload, the sums equalled the VM's counters in all ten runs, on the kernel's path and in user space.
 - The first version formatted the waiting sums at a reload, which paused that agent for 389 and 594 ms. They now pass to the successor as bytes: 85 to 101 ms in six runs, and 394 and 3,570 ms in two others,
-  whose cause was not found.
+  whose cause was not found ([N698](../bugs/agent/N698-long-reload-with-a-flow-log.md)).
 
 Counting after the VM's counters added 8 bytes to the stack of `forward_inbound`, beyond the limit of Linux 6.1. Counting before them adds none.
 

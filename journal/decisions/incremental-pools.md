@@ -27,7 +27,7 @@ If every free block is held toward the VM's server, it is still refused.
 ## Replacements on one address (N266, open)
 
 A deleted VM keeps its block until its last hold ends: 60 s after TCP, and 180 s after DNS. With 100 live VMs, an address of 1,008 blocks therefore sustains about 900 / 180 = 5 replacements a second.
-No change of the controller alone helps, because a lease's owners never change (S6).
+No change of the controller alone helps, because a lease's owners never change (S6). `RemovedVmReleasesItsLeaseAfterTheReuseDelay` expects the failure.
 
 | Option | Replacements/s (calculated) | Why not |
 | --- | --- | --- |

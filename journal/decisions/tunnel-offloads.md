@@ -36,6 +36,7 @@ A border on an older kernel leaves an unsplit frame to its daemon, and diverts t
 clears DF in a large `UDP_SEGMENT` packet, and such a loop still cost a neighbor 45% of its pings. More ports for UDP had drained the pool before (N39), so the condition is
 now only for TCP. In a VM with 64 ports, an identification can then recur after about 32 datagrams instead of 64. That matters only if a router fragments them and a fragment
 is lost, and the UDP checksum detects the splice. A packet with more segments than the VM's smallest block or slice has ports still needs the agent.
+`MoreUdpSegmentsWithoutDfThanABlockHasPortsNeedNoDaemon` expects that failure.
 
 The reproducer of N262 now loses nothing, on the same host and on another, with and without DF.
 

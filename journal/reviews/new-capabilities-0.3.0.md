@@ -44,9 +44,9 @@ A third model tried these on two CPUs, mostly once each. It also ran [the script
 | Mapping | Hairpins, filtering, limits, long holds on 439 mapped ports; migrations, reloads, crashes and drains on three paths | N651: a reload after a migration erased one block's mappings. A mapping on a draining block gets no new flow during a migration. |
 | Source rules | 64,000 new flows through changes of the rules, migrations, reloads, crashes and drains, on three paths and with mappings; long holds; bad input | No wrong address. A reload that paused for 1.4 s refused the partner's flows as `agent_down`. |
 | Flow log | Plain, offloaded, fragmented and DNS datagrams through migrations, reloads and a suspension, on three paths | Nothing. Every count equaled the endpoints'. |
-| `lookup ADDRESS`, `flows --destination` | Migration, slices, deleted VMs, roles, bad input | A period that begins after a gateway's deletion shows no tenant for its remaining leases. |
+| `lookup ADDRESS`, `flows --destination` | Migration, slices, deleted VMs, roles, bad input | N695: a period that began after a gateway's deletion showed no tenant for its remaining leases. N696: an unclear warning while a host was paused. |
 | Overload | Bursts of 30 connections beside a flood, with reloads and migrations; a vhost-user guest that overloads a border | No quiet connection was refused. `blocknat_agent_flow_rate_limit` omits the limit for a VM's own queue. |
-| No border | vhost-user and TAP guests, with a reload and a migration | Both are refused alike. For 1 to 3 s after a reload or another VM's migration, connections time out instead. |
+| No border | vhost-user and TAP guests, with a reload and a migration | Both are refused alike. N697: for 1 to 3 s after a reload or another VM's migration, connections time out instead. |
 | Combinations | Migrations into and out of a zone as it is cut off, with slices; a restore with long holds during a zone's loss; the cases of N571, N573 and N574 | Nothing. The exact triggers of N572 and N575 were not reached. |
 
 Three earlier observations:

@@ -1,5 +1,6 @@
 // A host to which no reply can come refuses new connections, and no other host does.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/agent/agent_harness.h"
@@ -59,6 +60,20 @@ TEST_F(IsolationTest, RefusesOnlyNewFlowsFromAFewSecondsIntoTheOutageUntilABorde
   keep_borders(kBorderCount);
   advance_time(1100ms);
   EXPECT_EQ(open_flows(3s), 0U);
+}
+
+// An expected failure: the bug is open.
+TEST_F(IsolationTest, KeepsRefusingAfterAReload) {
+  keep_borders(0);
+  open_flows(10s);
+  ASSERT_EQ(open_flows(4s), 8U);
+
+  ASSERT_TRUE(reload_process());
+  const std::uint64_t refusal_count = open_flows(4s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 8U) << "N697", "N697");
+  open_flows(2s);
+  EXPECT_EQ(open_flows(4s), 8U);
 }
 
 TEST_F(IsolationTest, BordersThatDoNotForwardCountAsAbsent) {

@@ -1,5 +1,6 @@
 // A QueueMonitor and a FlowRateController before a simulated reader.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -220,6 +221,29 @@ TEST_F(OverloadModelTest, RefusesNothingWhileALongQueueDrains) {
 TEST_F(OverloadModelTest, RefusesNothingBesideBulkTraffic) {
   bulk_packet_rate = 2 * kPacketsPerFlow * flow_capacity;
   EXPECT_EQ(std::ranges::max(run_reader(make_rates(2000), 5s).refused_rates), 0);
+}
+
+// An expected failure: the bug is open.
+TEST_F(OverloadModelTest, RefusesNothingIfBulkTrafficAloneExceedsTheCapacity) {
+  const std::vector<double> rates = make_rates(0.4 * flow_capacity);
+  ASSERT_EQ(std::ranges::max(run_reader(rates, 5s).refused_rates), 0);
+
+  bulk_packet_rate = 1.2 * kPacketsPerFlow * flow_capacity;
+  const double refused_rate = std::ranges::max(run_reader(rates, 5s).refused_rates);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_rate, 0) << "N367", "N367");
+}
+
+// An expected failure: the bug is open. Quiet VMs wait in the same queue as the others.
+TEST_F(OverloadModelTest, QueueStaysShortOnceTheLimitHasSettled) {
+  const double max_delay_seconds = 2 * to_seconds(kStep);
+  ASSERT_LT(run_reader(make_rates(0.5 * flow_capacity), 3s).max_queue_seconds, max_delay_seconds);
+  const std::vector<double> rates = make_rates(4 * flow_capacity);
+  run_reader(rates, 3s);
+
+  const double delay_seconds = run_reader(rates, 20s).max_queue_seconds;
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay_seconds, max_delay_seconds) << "N420", "N420");
 }
 
 TEST(QueueMonitorTest, SlowReadsAreABacklogOnlyIfTheyFollowEachOther) {

@@ -1,6 +1,7 @@
 // Packets of a VM that leaves a checksum to its device.
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <linux/if_packet.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
@@ -80,14 +81,21 @@ void fit_word_to_outer_checksum(Bytes& packet, std::size_t word_offset) {
   word.raw = fold_checksum(std::uint64_t{word.raw} + correction);
 }
 
+/// Before Linux 6.2, a packet socket rejects UDP segmentation.
+bool can_segment_udp() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "6.2") >= 0;
+}
+
 class ChecksumOffloadTest : public ProgramTest {
  protected:
   enum class Path : std::uint8_t { Kernel, Daemon };
 
   /// Returns once the attached program forwards the flow from kClient to kServer.
-  void open_flow(std::uint32_t tunnel_mtu = kTunnelMtu) {
+  void open_flow(std::uint32_t tunnel_mtu = kTunnelMtu,
+                 const nat::GatewayConfig& gateway = {.id = GatewayId(1)}) {
     link_.emplace(kEtherTypeIpv4);
-    agent_.emplace(Backend::Kernel, nat::GatewayConfig{.id = GatewayId(1)}, tunnel_mtu);
+    agent_.emplace(Backend::Kernel, gateway, tunnel_mtu);
     agent_->send_from_vm(0, make_datagram(kClient, kServer));
     ASSERT_TRUE(wait_until(
         [this] { return send_packet(make_datagram(kClient, kServer), {}) == Path::Kernel; }));
@@ -436,6 +444,36 @@ TEST_F(ChecksumOffloadTest, SegmentsWithoutDfGetDistinctIdentificationsFromTheir
   EXPECT_EQ(link_->receive_at_border().size(), 0);
 }
 
+// An expected failure: the bug is open.
+TEST_F(ChecksumOffloadTest, MoreUdpSegmentsWithoutDfThanABlockHasPortsNeedNoDaemon) {
+  constexpr std::uint16_t kBlockSize = 16;
+  constexpr std::size_t kSegmentSize = 600;
+  if (!can_segment_udp()) {
+    GTEST_SKIP() << "before Linux 6.2, a packet socket rejects UDP segmentation";
+  }
+  open_flow(kTunnelMtu, {.id = GatewayId(1), .block_size = kBlockSize});
+  OffloadHeader offload = make_udp_offload(sizeof(Ipv4Header));
+  offload.segmentation = OffloadHeader::kSegmentUdp;
+  offload.segment_size = kSegmentSize;
+  const auto is_sent_by_kernel = [&](std::size_t segment_count) {
+    Bytes packet = make_partial_datagram(Bytes(segment_count * kSegmentSize));
+    view_header<Ipv4Header>(packet.data()).fragmentation.set(0);
+    fill_ipv4_checksum(packet.data());
+    link_->send_packet(packet, offload);
+    bool has_reached_border = false;
+    EXPECT_TRUE(wait_until([&] {
+      has_reached_border = !link_->receive_at_border().empty();
+      return has_reached_border || !link_->receive_at_daemon().empty();
+    }));
+    return has_reached_border;
+  };
+
+  const bool is_large_packet_sent_by_kernel = is_sent_by_kernel(kBlockSize + 1);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_large_packet_sent_by_kernel) << "N262", "N262");
+  EXPECT_TRUE(is_sent_by_kernel(kBlockSize));
+}
+
 TEST_F(ChecksumOffloadTest, MoreSegmentsThanABlockHasPortsLeaveWithDfWhileTheDaemonIsDead) {
   constexpr std::size_t kSegmentCount = 65;
   constexpr std::size_t kSegmentSize = 600;
@@ -485,9 +523,7 @@ TEST_F(ChecksumOffloadTest, DirectUdpSegmentsKeepTheirPortAndIdentificationWhate
   const Bytes packet = make_partial_datagram(Bytes(400, 0xa7));
   OffloadHeader offload = make_udp_offload(sizeof(Ipv4Header));
   offload.segment_size = 100;
-  // Before Linux 6.2, a packet socket rejects UDP segmentation.
-  utsname system{};
-  const bool can_segment = uname(&system) == 0 && strverscmp(system.release, "6.2") >= 0;
+  const bool can_segment = can_segment_udp();
   offload.segmentation = can_segment ? OffloadHeader::kSegmentUdp : 0;
   link_->send_packet(packet, offload);
   std::vector<Bytes> segments;

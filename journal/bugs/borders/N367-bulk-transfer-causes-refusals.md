@@ -12,3 +12,4 @@ of the whole region.
 it is the cause. A border's workers still compare their packets with the region's flows. The factor for the borders has no test.
 
 **Test.** `test_bulk_transfer_that_fills_a_borders_link_causes_no_refusal`, which fails without the fix.
+`RefusesNothingIfBulkTrafficAloneExceedsTheCapacity` expects the remaining failure.

@@ -19,3 +19,4 @@ The peer's MAC address would be a better key, but one command can change it and 
 **What remains.** A container with `CAP_NET_ADMIN` can choose all three numbers. That disarms another VM's watch until the pass that it requests.
 
 **Tests.** `tests/cluster/hosts/test_link_notifications.py`. Each test fails without its fix.
+`test_veth_with_the_same_indexes_and_namespace_id_stops_no_reply` expects the remaining failure.

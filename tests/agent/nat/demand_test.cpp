@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "tests/agent/nat/translator_fixture.h"
@@ -225,6 +227,20 @@ TEST_F(DemandTest, RecalledBlocksDrainUnderContinuousLoad) {
   }
   EXPECT_LE(translator->list_leases().size(), 8U);
   EXPECT_GT(get_counters().live_flow_count + get_counters().held_tuple_count, 300U);
+}
+
+// An expected failure: the bug is open.
+TEST_F(DemandTest, RemovedVmReleasesItsLeaseAfterTheReuseDelay) {
+  grant_blocks(1);
+  ASSERT_TRUE(send_datagram(vm, 1));
+  remove_vm(vm);
+
+  advance_time(60s + kSweepDelay);
+  const std::size_t released_count = translator->take_released_leases().size();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(released_count, 1U) << "N266", "N266");
+  advance_time(120s);
+  EXPECT_EQ(released_count + translator->take_released_leases().size(), 1U);
 }
 
 TEST_F(DemandTest, RemovedGatewayReleasesItsLeasesAfterTheHolds) {

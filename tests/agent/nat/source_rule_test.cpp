@@ -1,5 +1,7 @@
 // Flows to a source rule's destinations use its addresses, and no other flow does.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "agent/flow/destination_rules.h"
@@ -249,6 +251,23 @@ TEST_F(SourceRuleTest, IdentificationsAreFromTheReservedBlock) {
     const std::uint16_t value = view_header<Ipv4Header>(packet.data()).identification.get();
     ASSERT_EQ(find_lease({kReservedAddress, value}), lease_id) << "identification=" << value;
   }
+}
+
+// An expected failure: the bug is open.
+TEST_F(SourceRuleTest, IdentificationsAreFromEveryReservedBlock) {
+  ASSERT_TRUE(open_flow());
+  grant_blocks(3, kReservedAddress);
+  const Bytes request =
+      clear_dont_fragment(make_udp_packet({kVmAddress, last_client_port}, kPartner, 1000));
+
+  std::set<std::uint16_t> values;
+  for (std::uint32_t index = 0; index < 8U * gateway.block_size; ++index) {
+    const Bytes packet = send_outbound(vm, request).value();
+    values.insert(view_header<Ipv4Header>(packet.data()).identification.get());
+  }
+
+  ASSERT_GE(values.size(), gateway.block_size);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(values.size(), gateway.block_size) << "N687", "N687");
 }
 
 TEST_F(SourceRuleTest, DenialPrevailsOverARule) {

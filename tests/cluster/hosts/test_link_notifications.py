@@ -1,5 +1,6 @@
 """The socket filters that watch the guests' devices disturb neither other listeners nor other guests."""
 
+import json
 import select
 import socket
 import struct
@@ -9,6 +10,7 @@ import pytest
 
 from attachments import FAST_PATH_MODES, UdpFlow, declare_vm, get_link, run_ip_commands, start_region, wait_for_guest
 from dev_cluster import wait_until
+from known_bugs import assert_fixed, mark_known_bug
 
 RTMGRP_TC = 8
 
@@ -74,3 +76,35 @@ def test_veth_with_the_same_indexes_that_joins_another_guests_bridge_stops_no_re
     run_ip_commands(cluster, "neighbor", "link set port0 master br0")
 
     assert flow.passes_reply(timeout=10)
+
+
+@mark_known_bug("N351", "a veth that also imitates the namespace ID disarms another VM's watch")
+@pytest.mark.parametrize("cluster", FAST_PATH_MODES[:1], indirect=True)
+def test_veth_with_the_same_indexes_and_namespace_id_stops_no_reply(cluster):
+    """The neighbor moves its device to a nested namespace, in which a third namespace already has the host's ID."""
+    host_index = get_link(cluster, "host-0", "v-web")["ifindex"]
+    peer = get_link(cluster, "web", "eth0")
+    nested_pid, third_pid = (
+        int(cluster.spawn_in("neighbor", "unshare", "--net", "sh", "-c", "echo $$; exec sleep 600",
+                             stdout=subprocess.PIPE).stdout.readline()) for _ in range(2))
+
+    def run_nested(*commands):
+        return cluster.run_in("neighbor", "nsenter", f"--target={nested_pid}", "--net", "ip", "-json", "-batch", "-",
+                              input="\n".join(commands)).stdout
+
+    [imitation] = json.loads(run_nested(
+        "link add br0 index 99 up type bridge",
+        f"link add port0 index {peer['ifindex']} type veth peer name other0 index {host_index} netns {third_pid}",
+        "link show port0"))
+    assert imitation["link_netnsid"] == peer["link_netnsid"]
+    run_ip_commands(cluster, "neighbor", f"link set eth0 netns {nested_pid}")
+    # This gives the nested namespace an ID in the host's, without which the host gets none of its notifications.
+    assert "link_netnsid" in get_link(cluster, "host-0", "v-neighbor")
+    flow = UdpFlow.open(cluster, "web")
+    wait_until(flow.passes_both)
+    cluster.run_cli("dev", "pause", "host-0")
+    assert flow.passes_reply(timeout=10)
+
+    run_nested("link set port0 master br0")
+
+    assert_fixed(flow.passes_reply(timeout=1), "the reply did not reach the VM while its agent was paused")
