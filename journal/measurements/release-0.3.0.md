@@ -60,3 +60,8 @@ Endpoint-independent mapping and source rules came after 05f14e14, and are unuse
 | Shared table: new flow | 508; 528; 546 | 488; 499; 591 |
 
 All ranges overlap. A new flow in the small table was slower in each pair, by 7 to 30%, which a whole connection does not show.
+
+## 600,000 VMs on an idle machine
+
+One run of 7df7e317's programs, on another 32-core virtual machine, ended in 143 s. Grants took 11 ms at p50 and 426 ms at p99. After a restart the first grant took 3.6 s and all hosts 4.9 s; with full states, 5.0 and 10.2 s.
+One earlier run of c4e92039 had a grant p99 of 46 ms, a first grant after 7.3 s, an empty border after 0.75 s, and 1,601 and 806 MB. They did not alternate, and I did not look for the cause of the higher p99 and border memory.
